@@ -29,7 +29,7 @@ use protocol::{
 };
 use tokio::time::{Instant, timeout};
 
-use crate::recalls::ClaimsMet;
+use crate::claims_met::ClaimsMet;
 use crate::round::{Attempts, Event, Round, Stop};
 use crate::servers::GroupConns;
 use crate::watches::Watching;

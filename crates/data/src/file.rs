@@ -30,11 +30,11 @@ use tokio::sync::{OwnedRwLockWriteGuard, RwLock};
 use tokio::time::{Instant, timeout_at};
 
 use crate::changes::Moment;
+use crate::claims_met::ClaimsMet;
 use crate::fan_out::StatCount;
 use crate::guard::{Change, Guard};
 use crate::read::{self, Coverage, ReadOptions};
 use crate::read_ahead::{ReadAhead, Reader};
-use crate::recalls::ClaimsMet;
 use crate::round::Attempts;
 use crate::size_query::Surveys;
 use crate::watches::Watching;

@@ -8,6 +8,7 @@
 //! The session above restrains it through a [`Guard`].
 
 mod changes;
+mod claims_met;
 mod compact;
 mod degraded_read;
 mod error;

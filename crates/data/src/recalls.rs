@@ -1,20 +1,19 @@
 //! What a reader or a `stat` does when it meets a [claim](protocol::claim): it has the holder told, and looks again.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
-use layout::Seat;
-use parking_lot::Mutex;
-use protocol::claim::{Recall, unreleased_claims};
 use protocol::quorum::read_quorum;
-use protocol::size::{Extent, Outline, Reach};
-use protocol::{Group, GroupId, Header, Sabotage, Version, sabotaged};
+use protocol::size::{Outline, Reach};
+use protocol::store::Recall;
+use protocol::{GroupId, Header, Sabotage, sabotaged};
 use tokio::time::{Instant, timeout_at};
 
+use crate::claims_met::ClaimsMet;
 use crate::round::Attempts;
 use crate::{Result, Servers};
 
@@ -23,60 +22,13 @@ use crate::{Result, Servers};
 const HOLDER_SILENCE_MAX: Duration = Duration::from_secs(4);
 /// How long a recall waits for the members that have not answered.
 const RECALL_TIMEOUT: Duration = Duration::from_millis(500);
-/// [`SilentHolders`] starts over when it has this many, which costs only time.
-const SILENT_HOLDERS_MAX: usize = 4096;
-
-/// When each claim's holder was first found silent, so that only the first call that meets a lost claim waits.
-#[derive(Default)]
-pub(crate) struct SilentHolders(Mutex<BTreeMap<Version, Instant>>);
-
-/// The claims that one survey has met in each group, with how far their unreleased bytes reach.
-#[derive(Default)]
-pub(crate) struct ClaimsMet {
-    by_group: Mutex<BTreeMap<GroupId, Vec<(Header, Reach)>>>,
-    /// Whether the survey asks for all open claims, and not only for those past the end.
-    pub(crate) wants_all: bool,
-}
-
-impl ClaimsMet {
-    pub(crate) fn anywhere() -> Self {
-        Self { wants_all: true, ..Self::default() }
-    }
-
-    /// Takes answers that are enough for a read.
-    pub(crate) fn note(&self, group: &Group, answers: &[(Seat, &Extent)]) {
-        if answers.iter().any(|(_, extent)| !extent.claims.is_empty()) {
-            self.by_group.lock().insert(group.id, unreleased_claims(group.code, answers));
-        }
-    }
-
-    pub(crate) fn take_beyond(&self, stored: Reach) -> Vec<(GroupId, Header, Reach)> {
-        let met = std::mem::take(&mut *self.by_group.lock()).into_iter();
-        let met =
-            met.flat_map(|(group, claims)| claims.into_iter().map(move |(claim, end)| (group, claim, end)));
-        met.filter(|(.., end)| *end > stored).collect()
-    }
-}
 
 impl Servers {
     /// Has a claim's holder told to flush and release it, and does not wait for that. Returns whether the claim is lost.
     pub(crate) async fn recall(&self, group: GroupId, claim: &Header) -> bool {
-        let has_holder = self.find_holder(group, claim).await;
-        let mut silent = self.silent_holders().0.lock();
-        match has_holder {
-            Some(true) => {
-                silent.remove(&claim.version);
-                false
-            }
-            Some(false) => {
-                if silent.len() >= SILENT_HOLDERS_MAX {
-                    silent.clear();
-                }
-                let since = silent.entry(claim.version).or_insert_with(Instant::now);
-                since.elapsed() >= self.fit_to_deadline(HOLDER_SILENCE_MAX)
-            }
-            None => false,
-        }
+        let Some(has_holder) = self.find_holder(group, claim).await else { return false };
+        let silence = self.silent_holders().note(claim.version, has_holder);
+        silence.is_some_and(|silence| silence >= self.fit_to_deadline(HOLDER_SILENCE_MAX))
     }
 
     /// Sends the recall. Returns whether any member has a session with the holder. `None` if too few answer.

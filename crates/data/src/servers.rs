@@ -114,7 +114,7 @@ struct Shared {
     clock: protocol::file_time::Clock,
     rewinds: crate::rewinds::Rewinds,
     stalls: Stalls,
-    silent_holders: crate::recalls::SilentHolders,
+    silent_holders: crate::claims_met::SilentHolders,
     /// By name and address. The rosters own the peers, so a server that has left every group is forgotten.
     peers: Mutex<BTreeMap<(ServerId, String), Weak<Peer>>>,
     rosters: RwLock<BTreeMap<GroupId, Arc<GroupConns>>>,
@@ -562,7 +562,7 @@ impl Servers {
         &self.0.stalls
     }
 
-    pub(crate) fn silent_holders(&self) -> &crate::recalls::SilentHolders {
+    pub(crate) fn silent_holders(&self) -> &crate::claims_met::SilentHolders {
         &self.0.silent_holders
     }
 

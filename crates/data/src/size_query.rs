@@ -22,7 +22,7 @@ use tokio::sync::watch;
 use tokio::time::timeout;
 use transport::ClusterKey;
 
-use crate::recalls::ClaimsMet;
+use crate::claims_met::ClaimsMet;
 use crate::{Error, Options, Result, Servers};
 use link::MetaLink;
 use link::deadline::timeout_awake;

@@ -13,9 +13,8 @@ use bytes::Bytes;
 use futures::future::{BoxFuture, Either, join_all};
 use host::Host;
 use parking_lot::Mutex;
-use protocol::claim::{Reserve, Vacancy};
 use protocol::size::Reach;
-use protocol::store::{Lookup, Measure, Refusal, Release, WatchedLookup, WatchedMeasure};
+use protocol::store::{Lookup, Measure, Refusal, Release, Reserve, Vacancy, WatchedLookup, WatchedMeasure};
 use protocol::watch::{
     DROP_TIME_MAX, HolderId, Kind, Notice, OwnWrites, RENEWAL_WAIT, Renew, SERVER_TERM, WATCHER_TERM, Wanted,
     WatchId,

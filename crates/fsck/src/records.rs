@@ -266,7 +266,7 @@ async fn look_up_in(members: &Members, group: Group, object: &Object, range: Ran
 
 /// Whether a node is still writing these claimed bytes. It is not disturbed.
 async fn has_holder(members: &Members, group: &Group, file: FileId, range: Range<u64>) -> bool {
-    let probe = protocol::claim::Recall { file, range, is_probe: true };
+    let probe = protocol::store::Recall { file, range, is_probe: true };
     let answers =
         join_all(group.members.iter().map(|member| members.ask(group, &member.address, probe.clone())));
     answers.await.into_iter().flatten().any(|(has_holder, _)| has_holder)

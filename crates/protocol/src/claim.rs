@@ -6,7 +6,7 @@
 //!
 //! | Who meets open bytes | What happens |
 //! |---|---|
-//! | A read, or a `stat` if they lie past the end | It sends a [`Recall`] and looks again. If the holder is gone, the claim is *lost*: the read fails, and the size covers the claim. |
+//! | A read, or a `stat` if they lie past the end | It sends a [`crate::store::Recall`] and looks again. If the holder is gone, the claim is *lost*: the read fails, and the size covers the claim. |
 //! | A write | It is staged, and goes above the claim. Its first round waits until the holder accepts no more writes there. |
 //! | A truncate or a fence | It waits in the same way. |
 //! | A compaction | It gives up. |
@@ -17,31 +17,15 @@
 //! A release hides only its own claim, and is true as soon as anyone has sent it. Neither a claim nor a release lets a member
 //! free another record, and neither adds to the size or the mtime. `journal/write-behind.md` has the reasons.
 
-use std::collections::BTreeMap;
-use std::ops::Range;
+use layout::{Code, MAX_CHUNK, Seat};
 
-use layout::{Code, GroupId, MAX_CHUNK, Seat};
-use serde::{Deserialize, Serialize};
-
-use crate::quorum::{MemberState, Verdict, weigh};
+use crate::quorum::{Verdict, weigh};
+use crate::resolve::Releases;
 use crate::size::{Extent, Reach};
-use crate::watch::Wanted;
-use crate::{FencingToken, FileId, Header, Ranges, RecordKind, Version, WriterId};
+use crate::{ClaimTerms, Header, RecordKind, Version, WriterId};
 
 /// The most chunks that one stream claims beyond the one that it is writing.
 pub const CHUNKS_AHEAD_MAX: usize = 16;
-
-/// What a claim's header says beyond where it starts.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ClaimTerms {
-    /// Where it ends in its chunk.
-    pub end: u32,
-    /// The holder's token. Only a writer that opened the file with a higher one may release the claim for it.
-    pub token: FencingToken,
-    /// The file offset that its stream had reached when the claim was made. A stream leaves no gap, so a hole between here
-    /// and the claim proves that the claim has no write.
-    pub anchor: u64,
-}
 
 impl Version {
     /// The version of the claim in whose band this one lies. A claim's writer is random but for its low 32 bits, which are
@@ -90,31 +74,6 @@ impl Header {
     }
 }
 
-/// The releases among some records of one file, by the version of their claim.
-#[derive(Default)]
-pub struct Releases(BTreeMap<Version, Vec<Range<u32>>>);
-
-impl<'a> FromIterator<&'a Header> for Releases {
-    fn from_iter<I: IntoIterator<Item = &'a Header>>(headers: I) -> Self {
-        let mut releases = Self::default();
-        for release in headers.into_iter().filter(|header| header.is_release()) {
-            releases.0.entry(release.version.claim()).or_default().push(release.range());
-        }
-        releases
-    }
-}
-
-impl Releases {
-    /// The parts of a record's range that it still occupies, in order. A release occupies none, and a claim those that have
-    /// not been released.
-    pub fn occupied_by(&self, header: &Header) -> Vec<Range<u32>> {
-        let mut left = Ranges::new(if header.is_release() { 0..0 } else { header.range() });
-        let released = header.claim_terms().and_then(|_| self.0.get(&header.version));
-        released.into_iter().flatten().for_each(|range| drop(left.take(range)));
-        left.take(&header.range())
-    }
-}
-
 /// The claims in these answers that may be complete, each with how far its unreleased bytes reach.
 pub fn unreleased_claims(code: Code, answers: &[(Seat, &Extent)]) -> Vec<(Header, Reach)> {
     let sightings = || answers.iter().flat_map(|(seat, extent)| extent.claims.iter().map(|it| (*seat, it)));
@@ -128,39 +87,4 @@ pub fn unreleased_claims(code: Code, answers: &[(Seat, &Extent)]) -> Vec<(Header
         Some((claim.clone(), Reach { generation: claim.version.generation, end }))
     };
     claims.filter_map(|(claim, _)| with_reach(claim)).collect()
-}
-
-/// The first round of a claim. The member finds how much of the range is vacant, and watches that for the holder in the same
-/// step. So each rival either shortens the answer, or waits for the holder.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Reserve {
-    /// The chunk's group.
-    pub group: GroupId,
-    /// The claim that is wanted. Its version will be drawn again.
-    pub header: Header,
-    /// The holder's watch, of [`crate::watch::Kind::Claim`].
-    pub watch: Wanted,
-}
-
-/// The answer to a [`Reserve`].
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct Vacancy {
-    /// The member's standing.
-    pub standing: MemberState,
-    /// The range is vacant up to here. This is its start if the file is barred, or the disk has too little room.
-    pub end: u32,
-    /// The claim must lie above this version.
-    pub highest: Version,
-}
-
-/// Asks a member to have the holders of claims on these bytes flush and release them. It answers at once, with whether it has
-/// a session with any such holder.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Recall {
-    /// The file.
-    pub file: FileId,
-    /// Its offsets.
-    pub range: Range<u64>,
-    /// Whether the asker wants only the answer, and no holder is to be told.
-    pub is_probe: bool,
 }

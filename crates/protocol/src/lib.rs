@@ -50,6 +50,7 @@ pub use ids::{
 pub use layout::{GroupId, Seat};
 pub use ranges::{Ranges, overlap};
 pub use record::{
-    FileEvent, Header, Holding, MAX_MARKS, Mark, RecordKind, Sighting, Truncation, Unwritten, Version,
+    ClaimTerms, FileEvent, Header, Holding, MAX_MARKS, Mark, RecordKind, Sighting, Truncation, Unwritten,
+    Version,
 };
 pub use sabotage::*;

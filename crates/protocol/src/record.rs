@@ -5,7 +5,6 @@ use std::ops::Range;
 use layout::{GroupId, Stripe};
 use serde::{Deserialize, Deserializer, Serialize};
 
-use crate::claim::ClaimTerms;
 use crate::quorum::MemberState;
 use crate::rights::Receipt;
 use crate::{Epoch, FencingToken, FileId, Generation, Seats, Timestamp, WriterId};
@@ -85,6 +84,18 @@ pub enum RecordKind {
         /// Where it ends in its chunk.
         end: u32,
     },
+}
+
+/// What a claim's header says beyond where it starts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClaimTerms {
+    /// Where it ends in its chunk.
+    pub end: u32,
+    /// The holder's token. Only a writer that opened the file with a higher one may release the claim for it.
+    pub token: FencingToken,
+    /// The file offset that its stream had reached when the claim was made. A stream leaves no gap, so a hole between here
+    /// and the claim proves that the claim has no write.
+    pub anchor: u64,
 }
 
 /// No header is decoded whose geometry could make arithmetic overflow, in a request, a reply or a table.

@@ -6,7 +6,6 @@ use std::ops::Range;
 
 use layout::{Code, Seat};
 
-use crate::claim::Releases;
 use crate::quorum::{Doubt, Verdict, serve_read, weigh};
 use crate::store::Found;
 use crate::{Generation, Header, Ranges, Seats, Sighting, Version};
@@ -35,6 +34,31 @@ pub struct Source {
     pub spans: Vec<Range<u32>>,
     /// Members that said that they have their fragment.
     pub holders: Seats,
+}
+
+/// The releases among some records of one file, by the version of their claim.
+#[derive(Default)]
+pub struct Releases(BTreeMap<Version, Vec<Range<u32>>>);
+
+impl<'a> FromIterator<&'a Header> for Releases {
+    fn from_iter<I: IntoIterator<Item = &'a Header>>(headers: I) -> Self {
+        let mut releases = Self::default();
+        for release in headers.into_iter().filter(|header| header.is_release()) {
+            releases.0.entry(release.version.claim()).or_default().push(release.range());
+        }
+        releases
+    }
+}
+
+impl Releases {
+    /// The parts of a record's range that it still occupies, in order. A release occupies none, and a claim those that have
+    /// not been released.
+    pub fn occupied_by(&self, header: &Header) -> Vec<Range<u32>> {
+        let mut left = Ranges::new(if header.is_release() { 0..0 } else { header.range() });
+        let released = header.claim_terms().and_then(|_| self.0.get(&header.version));
+        released.into_iter().flatten().for_each(|range| drop(left.take(range)));
+        left.take(&header.range())
+    }
 }
 
 /// Takes for each byte of `range`, in the chunk at file offset `chunk`, the highest record that is not absent.

@@ -8,7 +8,6 @@ use std::ops::Range;
 use layout::{Code, GroupId, Seat};
 use serde::{Deserialize, Serialize};
 
-use crate::claim::{Recall, Reserve, Vacancy};
 use crate::extents::{ListData, Listed};
 use crate::file_notes::KeepNotes;
 use crate::history::{KeepStamp, Stamp};
@@ -362,6 +361,41 @@ pub struct Lookup {
     /// For a compaction: set this floor first, and report only what lies below it. A member with a mark
     /// above it says [`Refusal::Overtaken`].
     pub floor: Option<Version>,
+}
+
+/// The first round of a [claim](crate::claim). The member finds how much of the range is vacant, and watches that for the holder in the same
+/// step. So each rival either shortens the answer, or waits for the holder.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Reserve {
+    /// The chunk's group.
+    pub group: GroupId,
+    /// The claim that is wanted. Its version will be drawn again.
+    pub header: Header,
+    /// The holder's watch, of [`crate::watch::Kind::Claim`].
+    pub watch: Wanted,
+}
+
+/// The answer to a [`Reserve`].
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Vacancy {
+    /// The member's standing.
+    pub standing: MemberState,
+    /// The range is vacant up to here. This is its start if the file is barred, or the disk has too little room.
+    pub end: u32,
+    /// The claim must lie above this version.
+    pub highest: Version,
+}
+
+/// Asks a member to have the holders of claims on these bytes flush and release them. It answers at once, with whether it has
+/// a session with any such holder.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Recall {
+    /// The file.
+    pub file: FileId,
+    /// Its offsets.
+    pub range: Range<u64>,
+    /// Whether the asker wants only the answer, and no holder is to be told.
+    pub is_probe: bool,
 }
 
 /// Ends a watcher's session. It has dropped the bytes.

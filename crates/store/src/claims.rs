@@ -1,8 +1,7 @@
 //! The first round of a [claim](protocol::claim). The claim's record then comes as any other write does.
 
 use protocol::At;
-use protocol::claim::{Reserve, Vacancy};
-use protocol::store::{Answer, Kept, Refusal};
+use protocol::store::{Answer, Kept, Refusal, Reserve, Vacancy};
 
 use crate::server::Server;
 

@@ -98,7 +98,7 @@ pub(crate) struct Session {
     atimes: atimes::Atimes,
     buffer_memory: Arc<buffer::Memory>,
     /// `None` unless [`crate::Options::write_behind`] is set.
-    stream_memory: Option<stream::Memory>,
+    stream_memory: Option<stream::memory::Memory>,
     /// Raised when the request for notices lacks a file on which a permit is wanted.
     notices_due: Notify,
     recall_slots: PerUser,
@@ -253,7 +253,7 @@ impl Session {
             quotas: Default::default(),
             atimes: Default::default(),
             buffer_memory: Arc::default(),
-            stream_memory: servers.options().write_behind.map(stream::Memory::new),
+            stream_memory: servers.options().write_behind.map(stream::memory::Memory::new),
             notices_due: Notify::new(),
             recall_slots: PerUser::new(permits::RECALLS_PER_USER_MAX),
             loss_reporter: Default::default(),

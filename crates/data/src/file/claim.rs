@@ -14,11 +14,13 @@ use futures::future::{BoxFuture, ready};
 use futures::{FutureExt, StreamExt};
 use layout::{Piece, Stripe};
 use parking_lot::Mutex;
-use protocol::claim::{ClaimTerms, Reserve, Vacancy};
 use protocol::quorum::{Tally, read_quorum, takes_offers};
 use protocol::size::Reach;
+use protocol::store::{Reserve, Vacancy};
 use protocol::watch::{Kind, READER_TERM};
-use protocol::{Epoch, GroupId, Header, RecordKind, Sabotage, Timestamp, Version, WriterId, sabotaged};
+use protocol::{
+    ClaimTerms, Epoch, GroupId, Header, RecordKind, Sabotage, Timestamp, Version, WriterId, sabotaged,
+};
 use tokio::sync::Notify;
 use tokio::time::{Instant, timeout};
 

@@ -8,7 +8,7 @@ use protocol::{GroupId, Header};
 use super::claim::bytes_of;
 use super::{File, PIPELINE, Route};
 use crate::Result;
-use crate::recalls::ClaimsMet;
+use crate::claims_met::ClaimsMet;
 use link::peer::READER;
 
 impl File {

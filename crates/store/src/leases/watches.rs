@@ -10,10 +10,10 @@ use futures::future::join_all;
 use parking_lot::Mutex;
 use protocol::quorum::MemberState;
 use protocol::size::Reach;
-use protocol::store::{Answer, Lookup, Refusal};
+use protocol::store::{self, Answer, Lookup, Refusal};
 use protocol::watch::{Cause, Kind, Notice, OwnWrites, READER_TERM, Renew, Wanted, WatchId};
 use protocol::watch::{HolderId, SERVER_TERM, TellWatchers, WrittenBack};
-use protocol::{At, FileEvent, FileId, Header, RecordKind, Sabotage, Version, claim, overlap, sabotaged};
+use protocol::{At, FileEvent, FileId, Header, RecordKind, Sabotage, Version, overlap, sabotaged};
 use tokio::sync::{Notify, oneshot};
 use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 
@@ -214,8 +214,8 @@ impl Watches {
         self.tell((header.file, Kind::Claim), (bytes_of(header), Cause::Write), None, |_| false)
     }
 
-    /// See [`claim::Recall`]. A holder is told to give up its whole claim, and only once until it has fetched that notice.
-    pub(crate) fn recall_claims(&mut self, claim::Recall { file, range, is_probe }: claim::Recall) -> bool {
+    /// See [`store::Recall`]. A holder is told to give up its whole claim, and only once until it has fetched that notice.
+    pub(crate) fn recall_claims(&mut self, store::Recall { file, range, is_probe }: store::Recall) -> bool {
         self.sweep();
         let mut has_holder = false;
         for (&(id, session), watch) in self.watches.range(keys_of(file)) {

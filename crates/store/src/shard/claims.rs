@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use protocol::claim::Releases;
+use protocol::resolve::Releases;
 use protocol::size::Reach;
 use protocol::{FileId, Header, Ranges, Sighting, Version, overlap};
 

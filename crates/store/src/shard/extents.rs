@@ -6,8 +6,8 @@
 use std::ops::Range;
 
 use layout::{MAX_CHUNK, Width};
-use protocol::claim::Releases;
 use protocol::extents::DataMap;
+use protocol::resolve::Releases;
 use protocol::{FileId, Generation, overlap};
 
 use super::records::Scan;

@@ -1,4 +1,4 @@
-//! What programs see of `--write-behind`. A write that gives `EIO` elsewhere once its mount is killed was buffered.
+//! What programs see of `--write-behind`. A file with far fewer records than calls was buffered.
 
 use std::fs::{self, File};
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
@@ -19,6 +19,11 @@ fn launch_behind() -> Cluster {
     launch(&["--write-behind", "--ignore-syncfs"])
 }
 
+fn records(cluster: &Cluster, path: &str) -> usize {
+    let report = cluster.run(&["fsck", "--json", path]).unwrap();
+    serde_json::from_str::<serde_json::Value>(&report).unwrap()["records"].as_u64().unwrap() as usize
+}
+
 #[test]
 fn slabs_that_two_nodes_write_in_small_calls_are_read_before_any_sync() {
     let (cluster, bytes) = (launch_behind(), noise((10 << 20) + 2 * 4099));
@@ -34,6 +39,7 @@ fn slabs_that_two_nodes_write_in_small_calls_are_read_before_any_sync() {
         assert_eq!(fs::metadata(&path).unwrap().len(), bytes.len() as u64);
         assert!(fs::read(path).unwrap() == bytes);
     }
+    assert!(records(&cluster, "/checkpoint") < bytes.len() / CALL / 2);
 }
 
 #[test]
@@ -67,7 +73,8 @@ fn a_killed_mount_loses_only_what_was_not_synced_and_never_gives_zeros_for_it() 
     for path in saved {
         assert!(fs::read(&path).unwrap() == bytes, "{path:?}");
     }
-    // A stream that is left alone is flushed, so on a slow machine only the last byte that was claimed may be lost, or none.
+    assert!(records(&cluster, "/unlock") < bytes.len() / CALL / 2, "a lock's holder writes behind");
+    // On a slow machine the stream may have been flushed as idle before the kill.
     let (mut last, size) = ([0], elsewhere.metadata().unwrap().len());
     assert!(size >= bytes.len() as u64);
     match errno(elsewhere.read_exact_at(&mut last, bytes.len() as u64 - 1)) {

@@ -75,7 +75,7 @@ pub(crate) struct Buffer {
     /// The synchronous writes that wait for their neighbours.
     pub(super) gatherer: super::gather::Gatherer,
     /// The writes that are buffered under claims, and need no permit.
-    pub(super) streams: super::stream::Streams,
+    pub(super) streams: super::stream::table::Streams,
 }
 
 #[derive(Default)]

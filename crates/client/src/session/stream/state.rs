@@ -6,13 +6,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use data::{AcceptTimes, Claim, Right};
-use host::Charge;
+use host::{Charge, Host};
 use layout::Layout;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
-use crate::session::{Descriptor, Handle};
+use super::memory::Memory;
 
 /// A record is about this long, unless its claim or its stream ends first.
 const RECORD_BYTES: u64 = 4 << 20;
@@ -30,8 +30,17 @@ pub(super) enum Offer {
     Refused,
 }
 
+/// What a stream needs of the descriptor that writes it.
+pub(super) struct Writer<'a> {
+    pub layout: &'a Layout,
+    pub memory: &'a Memory,
+    pub user: u32,
+    pub host: &'a Host,
+}
+
 pub(super) struct Stream {
-    pub descriptor: Descriptor,
+    /// The number of the only descriptor that writes it.
+    pub descriptor: u64,
     pub state: Mutex<State>,
     /// Wakes its task.
     pub news: Arc<Notify>,
@@ -102,18 +111,18 @@ impl State {
     }
 
     /// The records that a write up to `end` needs after the one that is being filled. `None` if memory is short.
-    fn next_records(&self, handle: &Handle, end: u64) -> Option<VecDeque<Record>> {
-        let (watch, mut records) = (&handle.0.watch, VecDeque::new());
+    fn next_records(&self, writer: &Writer, end: u64) -> Option<VecDeque<Record>> {
+        let mut records = VecDeque::new();
         let mut start = self.filling.as_ref().map_or(self.frontier, |record| record.room.end);
         while start < end {
             let claim = self.claims.iter().find(|claim| claim.range().contains(&start));
             let claim = claim.expect("the claims cover the write").clone();
             let (room, code) =
-                (record_at(handle.layout(), start..claim.range().end), handle.layout().code_at(start));
+                (record_at(writer.layout, start..claim.range().end), writer.layout.code_at(start));
             let length = (room.end - room.start) as usize;
             // The bytes are dropped once they are encoded, and the fragments are kept until the record has landed.
             let encoded = length / code.k() * (code.k() + code.m());
-            let charge = watch.session.stream_memory.as_ref()?.try_charge(watch.user, encoded)?;
+            let charge = writer.memory.try_charge(writer.user, encoded)?;
             start = room.end;
             records.push_back(Record {
                 claim,
@@ -137,7 +146,7 @@ fn record_at(layout: &Layout, rest: Range<u64>) -> Range<u64> {
 }
 
 impl Stream {
-    pub fn new(descriptor: Descriptor, start: u64) -> Self {
+    pub fn new(descriptor: u64, start: u64) -> Self {
         let state = State {
             phase: Phase::Accepting,
             start,
@@ -169,7 +178,14 @@ impl Stream {
         }
     }
 
-    pub fn offer(self: &Arc<Self>, handle: &Handle, offset: u64, mut bytes: &[u8]) -> Offer {
+    /// Each record that the write fills is given to `flush`.
+    pub fn offer(
+        &self,
+        writer: &Writer,
+        offset: u64,
+        mut bytes: &[u8],
+        flush: impl Fn(&mut State, Record),
+    ) -> Offer {
         let (state, end) = (&mut *self.state.lock(), offset + bytes.len() as u64);
         match state.phase {
             _ if state.frontier != offset => return Offer::Refused,
@@ -179,7 +195,7 @@ impl Stream {
         }
         let records = match state.right_until(end) {
             Right::Stands if offset - state.landed >= WINDOW_BYTES => return Offer::Wait,
-            Right::Stands => state.next_records(handle, end),
+            Right::Stands => state.next_records(writer, end),
             Right::Pending => {
                 self.news.notify_one();
                 return Offer::Wait;
@@ -196,7 +212,7 @@ impl Stream {
             }
             return Offer::Wait;
         };
-        let uptime = handle.0.watch.session.host.uptime();
+        let uptime = writer.host.uptime();
         while !bytes.is_empty() {
             let mut record =
                 state.filling.take().or_else(|| records.pop_front()).expect("the records have room");
@@ -209,7 +225,7 @@ impl Stream {
                 state.filling = Some(record);
             } else {
                 state.claims.pop_front_if(|claim| claim.range().end == record.room.end);
-                self.flush(state, handle, record);
+                flush(state, record);
                 self.news.notify_one();
             }
         }

@@ -1,0 +1,20 @@
+//! Bounds what streams hold, on the node and for each user.
+
+use crate::PerUser;
+
+/// The memory that all of a client's streams share. One user gets half of it at most.
+pub(in crate::session) struct Memory {
+    users: PerUser,
+    each: usize,
+}
+
+impl Memory {
+    pub fn new(total: usize) -> Self {
+        Self { users: PerUser::sharing(host::Budget::new(total), total / 2), each: total / 2 }
+    }
+
+    /// A budget by itself would let one charge exceed it.
+    pub(super) fn try_charge(&self, user: u32, bytes: usize) -> Option<host::Charge> {
+        (bytes <= self.each).then(|| self.users.of(user).0.try_charge(bytes))?
+    }
+}
