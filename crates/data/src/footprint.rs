@@ -1,5 +1,6 @@
 //! Keeps track of which bytes of a file this client has written, in bounded memory: see [`protocol::allocation`].
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use protocol::Generation;
@@ -15,13 +16,18 @@ pub(crate) struct WrittenRuns {
     runs: Vec<Range<u64>>,
     /// The length of all others. An overwrite of those counts twice.
     other_bytes: u64,
+    /// Where the runs of the generation before it ended, and how far any record has reached.
+    earlier_ends: Vec<u64>,
+    furthest: u64,
 }
 
 impl WrittenRuns {
     /// Takes note of a complete record.
     pub(crate) fn note(&mut self, generation: Generation, range: Range<u64>) {
+        self.furthest = self.furthest.max(range.end);
         if generation > self.generation {
-            *self = Self { generation, runs: Vec::new(), other_bytes: self.bytes() };
+            let (earlier_ends, furthest) = (self.runs.iter().map(|run| run.end).collect(), self.furthest);
+            *self = Self { generation, runs: Vec::new(), other_bytes: self.bytes(), earlier_ends, furthest };
         }
         if generation < self.generation || range.is_empty() {
             self.other_bytes += range.end - range.start;
@@ -43,9 +49,10 @@ impl WrittenRuns {
         generation == self.generation && next.is_some_and(|run| run.start < range.end)
     }
 
-    /// Where each run ends.
-    pub(crate) fn ends(&self) -> Vec<u64> {
-        self.runs.iter().map(|run| run.end).collect()
+    /// Where the runs that it remembers end. The furthest is always among them.
+    pub(crate) fn ends(&self) -> BTreeSet<u64> {
+        let ends = self.runs.iter().map(|run| run.end).chain(self.earlier_ends.iter().copied());
+        ends.chain([self.furthest]).filter(|&end| end > 0).collect()
     }
 
     /// For a report that names this generation.

@@ -48,7 +48,7 @@ impl Servers {
                 Err(_) => {}
             }
         }
-        (denials >= read_quorum(code)).then_some(false)
+        (denials >= read_quorum(code.core())).then_some(false)
     }
 
     /// Repeats a survey until no claim that its first run met is open past the stored end, except lost ones. Returns the last

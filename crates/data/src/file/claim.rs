@@ -307,7 +307,7 @@ impl Claim {
 
     /// Whether a write may be accepted at this file offset, or anywhere after it in the claim.
     pub fn right(&self, offset: u64) -> Right {
-        let (quorum, now) = (read_quorum(self.roster.group.code), self.file.servers().host().uptime());
+        let (quorum, now) = (read_quorum(self.roster.group.code.core()), self.file.servers().host().uptime());
         let (mut open, mut standing) = (0, 0);
         for renewed in self.grant.sessions.lock().iter().map(|term| *term.lock()).filter(|it| !it.is_over) {
             let stands = now < renewed.at + READER_TERM || sabotaged(Sabotage::BufferAfterTerm);
@@ -338,7 +338,7 @@ impl Claim {
             self.file.store_under(&self.header, &draft, RecordKind::Flush, || self.next_number()).await?;
         if highest.claim() > self.header.version && !self.file.servers().options().trusts_clocks {
             let sessions = self.grant.sessions.lock().clone();
-            let quorum = read_quorum(self.roster.group.code);
+            let quorum = read_quorum(self.roster.group.code.core());
             if let Some(doubted) = accepted.first_unconfirmed(&sessions, quorum).await {
                 self.file.check_not_overtaken(&self.header, doubted..range.end).await?;
             }

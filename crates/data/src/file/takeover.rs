@@ -66,7 +66,12 @@ impl File {
         let (mut leftovers, mut hole, mut chunks_left) = (Vec::new(), None, CHUNKS_AHEAD_MAX);
         while offset < layout::MAX_FILE_SIZE {
             let first_byte = self.look_for_claims(offset..offset + 1).await?;
-            let Some(claim) = first_byte.claimed.first().map(|source| source.header.clone()) else {
+            // Another rank of this run may have claimed ahead here, which shows that the bytes were a hole.
+            let is_earlier =
+                |claim: &Header| claim.claim_terms().is_some_and(|terms| terms.token < opened_with);
+            let Some(claim) =
+                first_byte.claimed.first().map(|source| source.header.clone()).filter(is_earlier)
+            else {
                 if first_byte.records > 0 || chunks_left == 0 {
                     break;
                 }
@@ -74,9 +79,8 @@ impl File {
                     (Some(offset), self.layout().chunk_at(offset).end, chunks_left - 1);
                 continue;
             };
-            let may_release = claim.claim_terms().is_some_and(|terms| {
-                terms.token < opened_with && hole.is_none_or(|hole| terms.anchor <= hole)
-            });
+            let may_release =
+                claim.claim_terms().is_some_and(|terms| hole.is_none_or(|hole| terms.anchor <= hole));
             if !may_release {
                 break;
             }

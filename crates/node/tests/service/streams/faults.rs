@@ -173,10 +173,29 @@ fn a_frozen_holder_that_accepts_a_write_beneath_a_rivals_fails_its_sync() {
             });
             let rival = open(&other).await;
             buffered.await.unwrap();
+            // Otherwise the rival's notice would be waiting for it at the thaw.
+            let daemons = site.nodes.keys().map(|name| site.world.node(name));
+            daemons.clone().for_each(|daemon| site.world.cut(&daemon, &machine));
             machine.freeze(rival.write(rival_at, b"earlier")).await.unwrap();
+            sleep(seconds(1) / 10).await;
+            daemons.for_each(|daemon| site.world.mend(&daemon, &machine));
             let outcome = holder.await;
             assert!(matches!(outcome, Ok(()) | Err(Error::ClaimOvertaken(_))), "{outcome:?}");
             assert_eq!(outcome.is_ok(), is_synced);
         });
     }
+}
+
+#[test]
+fn a_rerun_of_many_short_runs_still_releases_the_claim_past_the_end() {
+    with_two_clients(async |site, holder, other| {
+        die_while_buffering(site, &holder, MIB).await;
+        let rerun = open(&other).await;
+        for run in 0..70 {
+            rerun.write(2 * run, b"x").await.unwrap();
+        }
+        write(&rerun, 2, MIB..MIB + MIB / 2, MIB).await;
+        rerun.sync().await.unwrap();
+        assert_eq!(read_all(&rerun).await.len() as u64, MIB + MIB / 2);
+    });
 }
