@@ -288,14 +288,14 @@ impl Watching<'_> {
         peer: &Arc<Peer>,
         group: GroupId,
         header: Header,
-    ) -> BoxFuture<'static, Result<((Vacancy, Bytes), SessionTerm), RpcError>> {
+    ) -> BoxFuture<'static, Result<(Vacancy, SessionTerm), RpcError>> {
         let (watcher, key) = (self.watch.watcher.clone(), (peer.server(), self.watch.kind));
         self.ask(servers, peer, move |peer, watch| {
             let session = watcher.0.lock().sessions.get(&key).map(|it| (it.id, it.term.clone()));
             let reply = peer.call(Reserve { group, header, watch }, Bytes::new());
             async move {
                 let (_, term) = session.filter(|(id, _)| *id == watch.session).ok_or(Refusal::NotReady)?;
-                Ok((reply.await?, term))
+                Ok((reply.await?.0, term))
             }
         })
     }

@@ -129,9 +129,9 @@ impl File {
             let (group, header, sessions) = (roster.group.id, wanted.clone(), sessions.clone());
             let reply = watch.for_read(self).reserve(servers, roster.peer(seat), group, header);
             round.expect(seat, async move {
-                let (reply, term) = reply.await?;
+                let (vacancy, term) = reply.await?;
                 sessions.lock()[seat.index()] = Some(term);
-                Ok(reply)
+                Ok((vacancy, bytes::Bytes::new()))
             });
         };
         code.seats().for_each(|seat| ask(&mut round, seat));

@@ -9,6 +9,9 @@ use super::{errno, launch, noise, on_both, open};
 
 const CALL: usize = 8192;
 
+/// A file's name, the flags of its open, and what its writer does last.
+type Ending<'a> = (&'a str, i32, &'a dyn Fn(&File));
+
 fn write_in_calls(file: &File, start: usize, bytes: &[u8]) {
     for (nth, call) in bytes.chunks(CALL).enumerate() {
         file.write_all_at(call, (start + nth * CALL) as u64).unwrap();
@@ -46,7 +49,7 @@ fn slabs_that_two_nodes_write_in_small_calls_are_read_before_any_sync() {
 fn a_killed_mount_loses_only_what_was_not_synced_and_never_gives_zeros_for_it() {
     let (cluster, bytes) = (launch_behind(), noise(1 << 20));
     let path = |name: &str, mount: usize| on_both(&cluster, name)[mount].clone();
-    let endings: [(&str, i32, &dyn Fn(&File)); 6] = [
+    let endings: [Ending; 6] = [
         ("dsync", libc::O_DSYNC, &|_| {}),
         ("direct", libc::O_DIRECT, &|_| {}),
         ("fsync", 0, &|file| file.sync_all().unwrap()),
