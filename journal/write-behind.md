@@ -9,7 +9,19 @@ Each call of a checkpoint waits for a quorum: 73 ms for 1 MiB [at full size](whe
 
 ## What it gains
 
-MEASURED
+One build, with the switch off and on in turn, three times each. Twenty servers at 16+4, two mounts and four ranks shared five cores of a busy machine, with the disks in memory.
+`bench/ckpt.c` wrote unaligned slabs of 256 MiB in 1 MiB calls. In 8 KiB calls they were 128 MiB, or 8 MiB with the switch off. Every byte was read back on the other mount.
+
+| Calls | Switch | MiB/s | Mounts' CPU, s/GiB | Servers' CPU, s/GiB |
+|---|---|--:|--:|--:|
+| 1 MiB | off | 636, 663, 510 | 2.2, 1.9, 2.7 | 4.5, 4.7, 5.8 |
+| 1 MiB | on | 1,041, 831, 784 | 1.8, 2.2, 2.4 | 2.8, 3.5, 3.9 |
+| 8 KiB | off | 16, 23, 15 | 84, 57, 84 | 178, 133, 199 |
+| 8 KiB | on | 425, 353, 413 | 3.7, 4.4, 3.7 | 4.2, 4.5, 4.4 |
+
+Here the cores are the limit, so this shows what the larger records save, and little of what the waits cost. The two were not measured apart.
+
+In one trial at 8+2, a mount was killed under six ranks. `fsck` named the lost ranges, and `mv` gave `EIO`. A rerun in place, with no truncate, left a sound file of the right size 18 s after the kill.
 
 ## Decisions
 
@@ -78,4 +90,6 @@ So both stay until a write or a cut covers them: two rows for each chunk that a 
 - **`stripeline run` and the C API** see buffered bytes, but their direct writes are synchronous.
 - **A close or an `fsync` ends all of its node's streams** on the file, and not only its descriptor's. Those that had paid off begin again at their next write.
 - **The simulator's random seeds** write no streams. Six staged scenes catch the sabotage switches, and the node's tests have a random one with serial calls.
+- **A lookup measures the file,** and so recalls the claims past its end. Ranks that open late wait for the last rank's flushes.
+- **Each record takes fresh memory from the heap,** so a short burst pays a page fault for every page of its window. Reusing the buffers has not been tried.
 - **A claim is always narrow,** so with m members of the core down a stream waits 10 s and then writes through.

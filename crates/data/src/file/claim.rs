@@ -246,6 +246,7 @@ impl File {
                 }
             }
         };
+        let _timer = timing::Stage::RecordQuorum.begin();
         draft.in_time(servers, attempts.boxed()).await.inspect(|_| self.note_change_returned())
     }
 
