@@ -1,6 +1,6 @@
 # Writing streams behind claims
 
-[claims.md](claims.md) has the rules and their models. This note is about how they were built, what that gained, and what is still missing. The switch is `--write-behind`, or `Options::write_behind`.
+`claims.md` has the rules and their models. This note is about how they were built, what that gained, and what is still missing. The switch is `--write-behind`, or `Options::write_behind`.
 
 ## The problem
 

@@ -23,16 +23,17 @@ fn write_behind() -> Options {
     Options { write_behind: Some(256 << 20), trusts_clocks: true, ..Options::default() }
 }
 
-/// Starts a cluster with this code, and one server to spare.
+/// Starts a cluster with this code, and at least one server to spare. With fewer than five, the metadata node would not vote.
 async fn start(site: &mut Site, code: &str) {
     let code: layout::Code = code.parse().unwrap();
     site.engine = engine::Options { segment_bytes: 4 << 20, batch_bytes: 2 << 20, ..engine::Options::tiny() };
     site.start("m0").await;
-    for server in 0..=code.n() {
+    let servers = code.n().max(4) as u32 + 1;
+    for server in 0..servers {
         site.start(&format!("s{server}")).await;
     }
     let link = site.link("m0");
-    link.format(code.n() as u32 + 1, Some(code), |_| {}).await.unwrap();
+    link.format(servers, Some(code), |_| {}).await.unwrap();
     await_leader(&link, "m0").await;
 }
 
