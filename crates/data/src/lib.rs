@@ -8,6 +8,7 @@
 //! The session above restrains it through a [`Guard`].
 
 mod changes;
+mod claims_met;
 mod compact;
 mod degraded_read;
 mod error;
@@ -25,6 +26,7 @@ mod narrow;
 mod priming;
 mod read;
 mod read_ahead;
+mod recalls;
 mod rewinds;
 mod room;
 mod round;
@@ -43,6 +45,8 @@ mod write_order;
 pub use changes::{Changes, Moment};
 pub use error::{Error, Result};
 pub use exposure::Exposure;
+pub use file::claim::{Claim, Right};
+pub use file::thaw::AcceptTimes;
 pub use file::{File, Measure, Sequel, concat};
 pub use guard::{Change, Guard, UnderLease};
 pub use holes::{Allocated, Sought};

@@ -7,17 +7,19 @@ use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::{BoxFuture, Either, join_all};
+use host::Host;
 use parking_lot::Mutex;
 use protocol::size::Reach;
-use protocol::store::{Lookup, Measure, Refusal, Release, WatchedLookup, WatchedMeasure};
+use protocol::store::{Lookup, Measure, Refusal, Release, Reserve, Vacancy, WatchedLookup, WatchedMeasure};
 use protocol::watch::{
     DROP_TIME_MAX, HolderId, Kind, Notice, OwnWrites, RENEWAL_WAIT, Renew, SERVER_TERM, WATCHER_TERM, Wanted,
     WatchId,
 };
-use protocol::{FileId, ServerId};
+use protocol::{FileId, GroupId, Header, ServerId};
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout, timeout_at};
 
@@ -54,6 +56,19 @@ struct Session {
     has_begun: watch::Receiver<bool>,
     watches: BTreeMap<WatchId, Asker>,
     ended: Vec<WatchId>,
+    term: SessionTerm,
+}
+
+/// What a session's task has last heard, for a claim that rests on the session.
+pub(crate) type SessionTerm = Arc<Mutex<Renewed>>;
+
+/// See [`SessionTerm`].
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Renewed {
+    /// The host's uptime when it sent the last renewal that was answered. That clock runs while the machine is suspended.
+    pub(crate) at: Duration,
+    /// Whether no renewal will follow, and the server may have been told to forget the session.
+    pub(crate) is_over: bool,
 }
 
 /// A watch that has asked a server.
@@ -109,12 +124,21 @@ impl Watcher {
     }
 
     /// Runs a session until it fails or has no watch left.
-    async fn keep(self, key: SessionKey, peer: Arc<Peer>, id: HolderId, begun: watch::Sender<bool>) {
-        let (_, kind) = key;
+    async fn keep(
+        self,
+        host: Host,
+        key: SessionKey,
+        peer: Arc<Peer>,
+        id: HolderId,
+        begun: watch::Sender<bool>,
+    ) {
+        let ((_, kind), certain) = (key, self.0.lock().sessions[&key].term.clone());
         // Only mapped pages rest on the session's term. For read-ahead it is a time-out.
         let (term, backstop) = match kind {
             Kind::ToldAfterwards => (WATCHER_TERM, self.0.lock().backstop),
             Kind::RecalledFirst => (2 * kind.renewal_wait() + WATCHER_TERM, None),
+            // A holder goes by the session's certain term, and only pauses while a renewal is late.
+            Kind::Claim => (2 * SERVER_TERM, None),
         };
         let (mut ends, backstop) = (Instant::now() + WATCHER_TERM, backstop.unwrap_or(|_, _| {}));
         let mut leaving = self.0.lock().keepers.subscribe();
@@ -135,7 +159,7 @@ impl Watcher {
                 }
                 Entry::Vacant(_) => unreachable!("only this task ends the session"),
             };
-            let sent = Instant::now();
+            let (sent, uptime) = (Instant::now(), host.uptime());
             // Lookups wait for the first, so it must show that a server is slow or down.
             let renewal = match renew.is_first {
                 true => Either::Left(peer.gauged(renew, Bytes::new())),
@@ -151,6 +175,7 @@ impl Watcher {
             };
             if let Some(Ok((notices, _))) = renewed {
                 ends = sent + term;
+                certain.lock().at = uptime;
                 backstop(id, Some(ends));
                 begun.send_replace(true);
                 let (mut evictions, limit) = dropping
@@ -166,6 +191,7 @@ impl Watcher {
             break self.0.lock().sessions.remove(&key).expect("only this task ends the session");
         };
         drop(begun);
+        certain.lock().is_over = true;
         let relying = session.watches.into_values().filter(|asker| asker.has_relied);
         let mut evictions = join_all(relying.map(|asker| asker.cache.evict(0..u64::MAX, Cause::Lapse)));
         // A dirty page can hold an eviction up without limit. The backstop has had its turn by the end of this wait.
@@ -255,6 +281,25 @@ impl Watching<'_> {
         })
     }
 
+    /// The answer comes with the term of the session in which it was given.
+    pub(crate) fn reserve(
+        self,
+        servers: &Servers,
+        peer: &Arc<Peer>,
+        group: GroupId,
+        header: Header,
+    ) -> BoxFuture<'static, Result<(Vacancy, SessionTerm), RpcError>> {
+        let (watcher, key) = (self.watch.watcher.clone(), (peer.server(), self.watch.kind));
+        self.ask(servers, peer, move |peer, watch| {
+            let session = watcher.0.lock().sessions.get(&key).map(|it| (it.id, it.term.clone()));
+            let reply = peer.call(Reserve { group, header, watch }, Bytes::new());
+            async move {
+                let (_, term) = session.filter(|(id, _)| *id == watch.session).ok_or(Refusal::NotReady)?;
+                Ok((reply.await?.0, term))
+            }
+        })
+    }
+
     /// Makes a call in a session, which is begun if there is none. If it gives an answer, the end of that session will empty
     /// the cache.
     fn ask<T, F: Future<Output = Result<T, RpcError>> + Send>(
@@ -268,8 +313,8 @@ impl Watching<'_> {
         let mut state = self.watch.watcher.0.lock();
         let session = state.sessions.entry(key).or_insert_with(|| {
             let (id, (begun, has_begun)) = (HolderId(servers.host().random()), watch::channel(false));
-            servers.host().detach(watcher.clone().keep(key, peer.clone(), id, begun));
-            Session { id, has_begun, watches: BTreeMap::new(), ended: Vec::new() }
+            servers.host().detach(watcher.clone().keep(servers.host().clone(), key, peer.clone(), id, begun));
+            Session { id, has_begun, watches: BTreeMap::new(), ended: Vec::new(), term: Arc::default() }
         });
         session
             .watches

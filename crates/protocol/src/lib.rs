@@ -5,6 +5,7 @@
 
 pub mod allocation;
 pub mod backup;
+pub mod claim;
 pub mod cluster;
 pub mod extents;
 pub mod file_notes;
@@ -49,6 +50,7 @@ pub use ids::{
 pub use layout::{GroupId, Seat};
 pub use ranges::{Ranges, overlap};
 pub use record::{
-    FileEvent, Header, Holding, MAX_MARKS, Mark, RecordKind, Sighting, Truncation, Unwritten, Version,
+    ClaimTerms, FileEvent, Header, Holding, MAX_MARKS, Mark, RecordKind, Sighting, Truncation, Unwritten,
+    Version,
 };
 pub use sabotage::*;

@@ -21,6 +21,8 @@ pub struct Plan {
     pub sources: Vec<Source>,
     /// The parts of what they leave that are no hole, in order: see [`crate::Unwritten`].
     pub unwritten: Vec<Range<u32>>,
+    /// The claims with open bytes in the range. Those bytes are no hole, and cannot be read yet: see [`crate::claim`].
+    pub claimed: Vec<Source>,
 }
 
 /// A complete record, and the bytes for which it is the highest.
@@ -32,6 +34,31 @@ pub struct Source {
     pub spans: Vec<Range<u32>>,
     /// Members that said that they have their fragment.
     pub holders: Seats,
+}
+
+/// The releases among some records of one file, by the version of their claim.
+#[derive(Default)]
+pub struct Releases(BTreeMap<Version, Vec<Range<u32>>>);
+
+impl<'a> FromIterator<&'a Header> for Releases {
+    fn from_iter<I: IntoIterator<Item = &'a Header>>(headers: I) -> Self {
+        let mut releases = Self::default();
+        for release in headers.into_iter().filter(|header| header.is_release()) {
+            releases.0.entry(release.version.claim()).or_default().push(release.range());
+        }
+        releases
+    }
+}
+
+impl Releases {
+    /// The parts of a record's range that it still occupies, in order. A release occupies none, and a claim those that have
+    /// not been released.
+    pub fn occupied_by(&self, header: &Header) -> Vec<Range<u32>> {
+        let mut left = Ranges::new(if header.is_release() { 0..0 } else { header.range() });
+        let released = header.claim_terms().and_then(|_| self.0.get(&header.version));
+        released.into_iter().flatten().for_each(|range| drop(left.take(range)));
+        left.take(&header.range())
+    }
 }
 
 /// Takes for each byte of `range`, in the chunk at file offset `chunk`, the highest record that is not absent.
@@ -84,7 +111,8 @@ impl Resolver {
     ) -> Result<Plan, Doubt> {
         let range = range.start..self.0.as_ref().map_or(range.end, |first| first.end);
         let outcome = plan(code, chunk, range.clone(), answers, self.0.as_ref());
-        if let Err(Doubt::Undecided(_)) = outcome {
+        let must_wait = |plan: &Plan| !plan.claimed.is_empty();
+        if outcome.as_ref().map_or_else(|doubt| *doubt != Doubt::TooFew, must_wait) {
             self.0.get_or_insert_with(|| FirstLook::of(&range, answers));
         }
         outcome
@@ -111,7 +139,8 @@ fn plan(
         answers.iter().flat_map(|(seat, found)| found.records.iter().map(|record| (*seat, record)));
 
     let mut left = Ranges::new(range.start..end);
-    let mut sources = Vec::new();
+    let (mut sources, mut claimed) = (Vec::new(), Vec::new());
+    let releases = Releases::from_iter(sightings.clone().map(|(_, record)| &record.header));
     for (header, evidence) in weigh(sightings).into_values().rev() {
         while let Some(cut) = cuts.next_if(|cut| cut.version() > header.version) {
             left.take(&cut.range_in(chunk));
@@ -119,7 +148,18 @@ fn plan(
         if !left.meets(&header.range()) {
             continue;
         }
+        let open = header.is_claim_or_release().then(|| releases.occupied_by(header));
+        if let Some(open) = &open
+            && (!open.iter().any(|part| left.meets(part))
+                || first.is_some_and(|first| first.precedes(header)))
+        {
+            continue;
+        }
         match evidence.verdict(header, &heard) {
+            Verdict::Complete if open.is_some() => {
+                let spans = open.iter().flatten().flat_map(|part| left.take(part)).collect();
+                claimed.push(Source { header: header.clone(), spans, holders: evidence.holders });
+            }
             Verdict::Complete => {
                 let spans = left.take(&header.range());
                 sources.push(Source { header: header.clone(), spans, holders: evidence.holders });
@@ -131,7 +171,7 @@ fn plan(
         }
     }
     let unwritten = unwritten(chunk, range.start..end, answers, &sources);
-    Ok(Plan { end, generation, sources, unwritten })
+    Ok(Plan { end, generation, sources, unwritten, claimed })
 }
 
 fn unwritten(

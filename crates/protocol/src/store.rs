@@ -73,6 +73,8 @@ crate::calls! {
         ListData => Vec<Answer<Listed>>,
         SyncMarks => Position,
         Quiesce => bool,
+        Reserve => Vacancy,
+        Recall => bool,
     }
 }
 
@@ -361,6 +363,41 @@ pub struct Lookup {
     pub floor: Option<Version>,
 }
 
+/// The first round of a [claim](crate::claim). The member finds how much of the range is vacant, and watches that for the holder in the same
+/// step. So each rival either shortens the answer, or waits for the holder.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Reserve {
+    /// The chunk's group.
+    pub group: GroupId,
+    /// The claim that is wanted. Its version will be drawn again.
+    pub header: Header,
+    /// The holder's watch, of [`crate::watch::Kind::Claim`].
+    pub watch: Wanted,
+}
+
+/// The answer to a [`Reserve`].
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Vacancy {
+    /// The member's standing.
+    pub standing: MemberState,
+    /// The range is vacant up to here. This is its start if the file is barred, or the disk has too little room.
+    pub end: u32,
+    /// The claim must lie above this version.
+    pub highest: Version,
+}
+
+/// Asks a member to have the holders of claims on these bytes flush and release them. It answers at once, with whether it has
+/// a session with any such holder.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Recall {
+    /// The file.
+    pub file: FileId,
+    /// Its offsets.
+    pub range: Range<u64>,
+    /// Whether the asker wants only the answer, and no holder is to be told.
+    pub is_probe: bool,
+}
+
 /// Ends a watcher's session. It has dropped the bytes.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Release(pub HolderId);
@@ -478,12 +515,14 @@ pub struct Measure {
     pub groups: Vec<At>,
     /// Whether to fill in [`Extent::data`].
     pub wants_data: bool,
+    /// Whether [`Extent::claims`] is to list every claim that the member does not know to be closed, wherever it lies.
+    pub wants_open_claims: bool,
 }
 
 impl Measure {
     /// Asks only for the size.
     pub fn size(file: FileId, groups: Vec<At>) -> Self {
-        Self { file, groups, wants_data: false }
+        Self { file, groups, wants_data: false, wants_open_claims: false }
     }
 }
 

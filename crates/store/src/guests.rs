@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use protocol::guest::{Capability, Need, Receipt, Terms, Visit};
 use protocol::store::{Answer, Learn, Marks, Measure, Refusal, Request, Write};
-use protocol::{GroupId, Header, MAX_MARKS, Mark, Seat, wire};
+use protocol::{GroupId, Header, MAX_MARKS, Mark, RecordKind, Seat, wire};
 
 use crate::server::Server;
 
@@ -74,7 +74,7 @@ impl Server {
             && (1..latest).contains(&header.version.counter)
             && header.time.shown().0 < latest
             && header.version.epoch == header.epoch
-            && !header.is_compaction()
+            && header.kind == RecordKind::Write
             && header.version.writer == header.guest_writer()
             && self.are_proven(marks))
     }
@@ -90,7 +90,7 @@ impl Server {
     }
 }
 
-/// An answer is far larger than its question, so no group may be named twice.
-fn is_modest(Measure { groups, .. }: &Measure) -> bool {
-    BTreeSet::from_iter(groups.iter().map(|at| at.group)).len() == groups.len()
+/// An answer is far larger than its question, so no group may be named twice. Only a mount publishes files, and so lists claims.
+fn is_modest(Measure { groups, wants_open_claims, .. }: &Measure) -> bool {
+    !wants_open_claims && BTreeSet::from_iter(groups.iter().map(|at| at.group)).len() == groups.len()
 }

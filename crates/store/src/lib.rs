@@ -14,6 +14,7 @@ mod appends;
 mod arrivals;
 mod bulk;
 mod chased;
+mod claims;
 mod commit_queue;
 mod decoding;
 mod extents;

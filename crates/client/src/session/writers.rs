@@ -50,6 +50,8 @@ pub(super) struct Standing {
     pub owes_rewrite_report: AtomicBool,
     /// Whether it has been synced in that state.
     pub has_synced_unchanged: AtomicBool,
+    /// The file's token when the writer began. A truncate may raise the one that its writes carry.
+    pub first_token: FencingToken,
 }
 
 impl Writer {
@@ -216,7 +218,8 @@ let end = EndAndReport(EndWriting { file, writer: Hold { lease, id }, written },
         let Some(open) = state.files.get_mut(&file) else { return };
         open.file.learn_token(token);
         open.has_had_writer = true;
-        let (descriptors, standing, runs) = Default::default();
+        let standing = Arc::new(Standing { first_token: token, ..Standing::default() });
+        let (descriptors, runs) = Default::default();
         let writer =
             Writer { hold, descriptors, standing, runs, may_overwrite: !super::origin::only_appends() };
         writer.standing.set_id.lock().learn(attributes);

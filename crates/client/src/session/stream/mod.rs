@@ -1,0 +1,121 @@
+//! Write-behind for sequential streams, under [claims](protocol::claim).
+//!
+//! A *stream* is one descriptor's writes to one file, each of which begins where the last one ended. Its *frontier* is where the
+//! next must begin. A write there returns from memory if the stream's claims cover it. Any other write goes to the servers,
+//! as does every read and `stat`. The servers order those against the claims, so nothing here lays bytes over a read.
+//!
+//! | File | Job |
+//! |---|---|
+//! | `mod.rs` | The calls of a [`Handle`] |
+//! | `table.rs` | Finds the stream for a write, and decides when one should begin |
+//! | `memory.rs` | Bounds what all streams hold |
+//! | `state.rs` | Accepts a write into the records that are being filled |
+//! | `task.rs` | Claims ahead, flushes, and ends the stream |
+//!
+//! Invariants:
+//!
+//! - Every byte before the frontier is flushed exactly once, or is reported as lost. It is never released.
+//! - Every claimed byte from the frontier on is released when the stream ends.
+//! - A stream keeps its descriptor open, so no lock passes on and no size is reported before it has ended.
+//!
+//! Lock order: the session's state, [`table::Streams`], a stream's state.
+
+pub(super) mod memory;
+mod state;
+pub(super) mod table;
+mod task;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::time::timeout;
+
+use super::Handle;
+use crate::{Buffering, Result};
+use state::{Offer, Stream, Writer};
+
+/// A larger write goes to the servers, where it is pipelined anyway.
+const WRITE_MAX: usize = 16 << 20;
+/// Nothing wakes a write when a late renewal is answered, so a write that waits looks again this often.
+const RECHECK: Duration = Duration::from_millis(20);
+
+impl Handle {
+    /// Whether this descriptor's sequential writes may be buffered under claims: see [`crate::Options::write_behind`].
+    pub fn writes_behind(&self) -> bool {
+        self.0.watch.session.stream_memory.is_some() && self.buffering() == Buffering::None
+    }
+
+    /// Whether a write at this offset would go on with a stream, so that [`Self::stream`] is likely to take it.
+    pub fn has_stream_at(&self, offset: u64) -> bool {
+        self.0.watch.buffer.streams.at(self.0.watch.descriptor.0, offset).is_some()
+    }
+
+    /// Buffers a write under a claim if that needs no waiting, and returns whether it did.
+    pub fn try_stream(&self, offset: u64, bytes: &[u8]) -> Result<bool> {
+        match self.find_stream(offset, bytes.len())? {
+            Some(stream) => Ok(self.offer_to(&stream, offset, bytes) == Offer::Accepted),
+            None => Ok(false),
+        }
+    }
+
+    /// The same, but it waits for a claim or for room. If it returns false, the write must go to the servers.
+    pub async fn stream(&self, offset: u64, bytes: &[u8]) -> Result<bool> {
+        if !self.writes_behind() {
+            return Ok(false);
+        }
+        let offers = async {
+            while let Some(stream) = self.find_stream(offset, bytes.len())? {
+                let progress = stream.progress.notified();
+                match self.offer_to(&stream, offset, bytes) {
+                    Offer::Accepted => return Ok(true),
+                    Offer::Refused => {}
+                    Offer::Wait => drop(timeout(RECHECK, progress).await),
+                }
+            }
+            Ok(false)
+        };
+        Box::pin(self.servers().in_time(offers)).await
+    }
+
+    /// For `fsync` and `close`: see [`data::File::end_lost_streams`].
+    pub async fn end_lost_streams(&self) -> Result<()> {
+        match self.0.watch.standing.get().filter(|_| self.writes_behind()) {
+            Some(standing) => Box::pin(self.file().end_lost_streams(standing.first_token)).await,
+            None => Ok(()),
+        }
+    }
+
+    /// The stream that a write goes on with, or begins.
+    fn find_stream(&self, offset: u64, length: usize) -> Result<Option<Arc<Stream>>> {
+        let watch = &self.0.watch;
+        watch.buffer.check(watch.opened)?;
+        let fits = (1..=WRITE_MAX).contains(&length) && offset <= layout::MAX_FILE_SIZE - length as u64;
+        if !fits || !self.writes_behind() || watch.buffer.is_spoilt() || self.has_suspect_end() {
+            return Ok(None);
+        }
+        // The claim orders the flush before whatever the lock's next holder does, so the change ends with the call.
+        if let Some(change) = watch.begin_change()? {
+            let lease = change.lease();
+            change.conclude();
+            if watch.session.standing_lease() != Some(lease) {
+                return Ok(None);
+            }
+        }
+        if let Some(stream) = watch.buffer.streams.at(watch.descriptor.0, offset) {
+            return Ok(Some(stream));
+        }
+        let state = watch.session.state.lock();
+        if state.is_ending || state.files.get(&watch.id).is_none_or(|open| open.permit.is_some()) {
+            return Ok(None);
+        }
+        let stream = watch.buffer.streams.begin_if_due(watch.descriptor.0, offset, length as u64);
+        Ok(stream.inspect(|stream| watch.session.host.detach(stream.clone().run(self.clone()))))
+    }
+
+    fn offer_to(&self, stream: &Arc<Stream>, offset: u64, bytes: &[u8]) -> Offer {
+        let (session, user) = (&self.0.watch.session, self.0.watch.user);
+        let memory = session.stream_memory.as_ref().expect("only a client with that memory begins a stream");
+        let writer = Writer { layout: self.layout(), memory, user, host: &session.host };
+        stream.offer(&writer, offset, bytes, |state, record| stream.flush(state, self, record))
+    }
+}
