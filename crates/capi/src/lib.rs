@@ -116,7 +116,7 @@ pub unsafe extern "C" fn stripeline_layout(file: Option<&File>, out: *mut Layout
         let found = bypass::layout_of(file.as_fd()).ok_or(Errno::NOTTY)?;
         let layout = Layout {
             data_columns: found.code.k() as u32,
-            parity_columns: found.code.m() as u32,
+            parity_columns: found.code.losses() as u32,
             unit: found.unit,
             chunk: found.chunk,
             groups: found.groups.len() as u32,

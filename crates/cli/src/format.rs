@@ -20,7 +20,7 @@ pub struct Format {
     /// Wait for this many storage servers. More can join later
     #[arg(long, value_name = "N")]
     servers: u32,
-    /// Data and parity fragments [default: the widest usual code that leaves a failure domain spare]
+    /// Data and parity fragments, and perhaps spare seats, as in 16+4+8 [default: the widest usual code that leaves a failure domain spare]
     #[arg(long, value_name = "K+M", value_parser = crate::values::new_code)]
     code: Option<Code>,
     #[command(flatten)]
@@ -60,7 +60,7 @@ pub fn describe_code(status: &Status) -> String {
     let Some(code) = status.code else { return String::new() };
     let first = status.first_code.unwrap_or(code);
     let domains = status.servers.iter().map(|server| &server.domain).collect::<BTreeSet<_>>().len();
-    let (m, percent) = (code.m().min(first.m()), |code: Code| 100 * code.k() / code.n());
+    let (m, percent) = (code.losses().min(first.losses()), |code: Code| 100 * code.k() / code.filled());
     let mut lines = vec![format!(
         "Code {code} over {domains} failure domains: files can fill {}% of the disks.",
         percent(code)
@@ -76,6 +76,12 @@ pub fn describe_code(status: &Status) -> String {
         format!("Once it is on all its servers, normally within a second, it survives the loss of any {m}."),
         format!("Writes go on while {} of the domains {} down.", m - 1, if m == 2 { "is" } else { "are" }),
     ]);
+    if code.spares() > 0 {
+        lines.push(format!(
+            "Each group has {} spare seats, which large writes use in place of servers that are slow, full or down.",
+            code.spares()
+        ));
+    }
     if m > 2 {
         lines.push(
             "But opens and names need the metadata service, which stops if three of its voters are down."

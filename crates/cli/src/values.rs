@@ -19,7 +19,7 @@ pub fn duration(text: &str) -> Result<Duration, String> {
     duration.ok_or_else(|| "write a time such as 500ms, 30s or 2m, of a year at most".to_owned())
 }
 
-/// `K+M`, for data that is yet to be written.
+/// `K+M` or `K+M+S`, for data that is yet to be written.
 pub fn new_code(text: &str) -> Result<layout::Code, String> {
     match text.parse() {
         Ok(layout::Code::COPIES) => Err("1+2 is no longer offered, because one lost server beside a restart stops it; use 2+2, \

@@ -38,7 +38,7 @@ impl Client {
         Ok(groups.iter().find_map(|group| {
             let missing = group.members.iter().filter(|member| silent.contains(&member.server));
             let missing = Vec::from_iter(missing.map(|member| member.address.as_str()));
-            (missing.len() >= group.code.m()).then(|| {
+            (missing.len() >= group.code.losses()).then(|| {
                 format!("this node cannot reach {}; check its routes, firewall and MTU", missing.join(", "))
             })
         }))

@@ -48,7 +48,48 @@ pub(crate) struct Gathering<'a> {
     pub(crate) priority: Priority,
 }
 
+/// Blocks of several seats' fragments, which are to be had from one set of sources.
+pub(crate) type Batch = Vec<(Seat, Range<u32>)>;
+
 impl Gathering<'_> {
+    /// Splits up what a read is missing of a record.
+    ///
+    /// With spare seats, a record often has no fragment in several of its data seats. To decode each by itself would fetch j others
+    /// for each of j, so they share their sources. With none, a missing fragment is more likely just late, and is fetched by itself.
+    pub(crate) fn batches(&self, missing: Batch) -> Vec<Batch> {
+        let is_unfilled = |&(seat, _): &(Seat, _)| self.lacking.contains(seat) || !self.heard.contains(seat);
+        match self.header.stripe.code.spares() > 0 && missing.iter().any(is_unfilled) {
+            true => vec![missing],
+            false => missing.into_iter().map(|one| vec![one]).collect(),
+        }
+    }
+
+    /// Like [`Self::blocks`] for a whole batch. A seat's blocks may come in several parts.
+    pub(crate) async fn all_blocks(&self, mut batch: Batch) -> Option<Vec<Blocks>> {
+        if let [(seat, blocks)] = &batch[..] {
+            return Some(vec![self.blocks(*seat, blocks.clone()).await?]);
+        }
+        // One that has to be decoded goes first, because that brings k sources.
+        batch.sort_by_key(|&(seat, _)| (!self.lacking.contains(seat), self.heard.contains(seat)));
+        let ranges = batch.iter().map(|(_, blocks)| blocks.clone());
+        let hull = ranges.reduce(|a, b| a.start.min(b.start)..a.end.max(b.end))?;
+        let parts = join_all(self.split(&hull).into_iter().map(|part| self.part_of(&batch, part))).await;
+        Some(parts.into_iter().collect::<Option<Vec<_>>>()?.concat())
+    }
+
+    async fn part_of(&self, batch: &Batch, part: Range<u32>) -> Option<Vec<Blocks>> {
+        let wanted = Vec::from_iter(batch.iter().filter_map(|(seat, it)| Some((*seat, overlap(it, &part)?))));
+        let Some(&(first, _)) = wanted.first() else { return Some(Vec::new()) };
+        let sources = self.fetch_sources(first, &part).await.into_iter();
+        let at_hand =
+            Vec::from_iter(sources.map(|(seat, sealed)| Blocks { seat, blocks: part.clone(), sealed }));
+        let gathering = Gathering { at_hand: &at_hand, ..*self };
+        join_all(wanted.into_iter().map(|(seat, blocks)| gathering.blocks(seat, blocks)))
+            .await
+            .into_iter()
+            .collect()
+    }
+
     /// `None` if too few servers can supply them now.
     pub(crate) async fn blocks(&self, seat: Seat, blocks: Range<u32>) -> Option<Blocks> {
         let sealed = match self.without_asking(seat, &blocks) {
@@ -72,7 +113,17 @@ impl Gathering<'_> {
     }
 
     async fn fetch_or_decode(&self, seat: Seat, blocks: Range<u32>) -> Option<Bytes> {
-        let (code, blocks) = (self.header.stripe.code, &blocks);
+        let (stripe, mut have) = (&self.header.stripe, self.fetch_sources(seat, &blocks).await);
+        have.remove(&seat).or_else(|| {
+            tracing::debug!(rare = "decode", %seat, header = ?self.header, sources = have.len());
+            let sources: Vec<_> = have.into_iter().collect();
+            (sources.len() >= stripe.code.k()).then(|| stripe.rebuild(seat, blocks, &sources))
+        })
+    }
+
+    /// These blocks of the seat's fragment, or else of k others, or else of as many as can be had.
+    async fn fetch_sources(&self, seat: Seat, blocks: &Range<u32>) -> BTreeMap<Seat, Bytes> {
+        let code = self.header.stripe.code;
         let mut have: BTreeMap<Seat, Bytes> =
             code.seats().filter_map(|other| Some((other, self.without_asking(other, blocks)?))).collect();
         let mut sources = if have.len() < code.k() { self.sources(seat) } else { VecDeque::new() };
@@ -117,11 +168,7 @@ impl Gathering<'_> {
             }
         }
         self.servers.abandon(fetches);
-        have.remove(&seat).or_else(|| {
-            tracing::debug!(rare = "decode", %seat, header = ?self.header, sources = have.len());
-            let sources: Vec<_> = have.into_iter().collect();
-            (sources.len() >= code.k()).then(|| self.header.stripe.rebuild(seat, blocks.clone(), &sources))
-        })
+        have
     }
 
     fn log_damage(&self, seat: Seat) {
@@ -196,7 +243,9 @@ impl Gathering<'_> {
                 (*other != seat || reading.is_outlier(f64::INFINITY, Threshold::TO_LEAVE), *other, peer)
             },
         ));
-        sources.sort_by_key(|&(doubtful, other, _)| (doubtful, other != seat));
+        // Few records have a fragment in a spare seat, and those mostly in the first.
+        let guess = |other| (code.is_spare(other) && !self.heard.contains(other)).then_some(other);
+        sources.sort_by_key(|&(doubtful, other, _)| (doubtful, other != seat, guess(other)));
         let last_resorts = code.seats().filter(|&other| self.lacking.contains(other));
         let sources = sources.into_iter().map(|(_, other, peer)| (other, peer));
         sources.chain(last_resorts.map(|other| (other, self.roster.peer(other)))).collect()
@@ -307,7 +356,11 @@ impl Servers {
         }
         // Others can stand in for the last few.
         let patience = |left| {
-            if left < code.m() { self.hedge().max(began.elapsed()) } else { self.hedge() * LAST_WAITS * 4 }
+            if left < code.losses() {
+                self.hedge().max(began.elapsed())
+            } else {
+                self.hedge() * LAST_WAITS * 4
+            }
         };
         let mut sending = Vec::new();
         while let Ok(Some((seat, places, lengths, reply))) =

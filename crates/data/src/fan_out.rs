@@ -16,7 +16,7 @@ use parking_lot::Mutex;
 use protocol::extents::DataMap;
 use protocol::history::Stamp;
 use protocol::position::{Position, RaiseFloor, RaiseFloors};
-use protocol::quorum::{Doubt, MemberState, Tally, serve_read};
+use protocol::quorum::{Doubt, MemberState, Tally, is_quorum, serve_read, stops_writes};
 use protocol::size::{self, Outline, Reach};
 use protocol::store::{
     Announce, Answer, Deliver, Extent, FileState, FindCut, FindFrontier, Frontier, MAX_ITEMS, Measure, Noted,
@@ -637,7 +637,7 @@ impl Servers {
                         if refusal == Refusal::Full {
                             full.insert(seat);
                         }
-                        if full.len() >= group.code.m() {
+                        if stops_writes(group.code, full) {
                             return Err(Error::Full.into());
                         }
                         round.refused(seat, RpcError::Refused(refusal))?;
@@ -676,7 +676,7 @@ impl Servers {
 /// Whether more than k members have answered, and there are others, none of which is worth waiting for.
 fn lacks_only_outliers<A>(roster: &GroupConns, answers: &BTreeMap<Seat, A>) -> bool {
     let missing = protocol::Seats::all(roster.group.code) - answers.keys().copied().collect();
-    answers.len() > roster.group.code.k()
+    is_quorum(roster.group.code, answers.keys().copied().collect())
         && !missing.is_empty()
         && (missing - roster.outliers(Threshold::TO_AVOID)).is_empty()
 }

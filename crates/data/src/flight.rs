@@ -24,6 +24,7 @@ use transport::{Message, ReplySink};
 
 use crate::exposure::OpenTail;
 use crate::round::{Round, Stop};
+use crate::seating::Seating;
 use crate::sending::{Heard, Outcome, Phase, Sending};
 use crate::servers::GroupConns;
 use crate::stragglers::{self, Choice};
@@ -101,6 +102,9 @@ struct State {
     is_late: bool,
     /// Whether a second round has ended with no acknowledgement at some member, which may still have stored the record.
     may_have_landed: bool,
+    /// Whether a free seat may still take a member's place. That needs all the fragments, so a tail keeps them, unless it has copied
+    /// one in order to let the others' memory go.
+    may_replace: bool,
     waker: Option<Waker>,
 }
 
@@ -116,6 +120,7 @@ enum Stage {
 }
 
 struct Slot {
+    /// That of a spare seat is empty until it is first sent.
     fragment: Bytes,
     cursor: Option<OfferCursor>,
     sent: Option<SentWrite>,
@@ -141,22 +146,30 @@ impl Sender {
         held_back: &Arc<Mutex<HeldBack>>,
         phase: Phase,
     ) -> Self {
-        let Choice { mut deferred, mut outliers, usual_time } =
+        let Choice { mut seating, mut deferred, mut outliers, usual_time } =
             stragglers::choose(roster, header.stripe.code, phase == Phase::Offer);
         // A compaction needs every member. One that skipped a slow member would block the next until a new epoch had settled it.
         if header.is_compaction() {
             (deferred, outliers) = Default::default();
+            seating = Seating::whole(header.stripe.code);
         }
-        let slot = |(seat, fragment): (Seat, &Bytes)| Slot {
-            fragment: fragment.clone(),
+        let slot = |seat: Seat| Slot {
+            fragment: fragments.get(seat.index()).cloned().unwrap_or_default(),
             cursor: roster.peer(seat).cursor().map(|(cursor, _)| cursor),
             sent: None,
             deferral: None,
             trailing: None,
         };
         let state = State {
-            sending: Sending::new(&header, phase, deferred.iter().map(|&(seat, _)| seat).collect(), outliers),
-            slots: roster.group.code.seats().zip(fragments).map(slot).collect(),
+            sending: Sending::new(
+                &header,
+                roster.group.code,
+                phase,
+                seating,
+                deferred.iter().map(|&(seat, _)| seat).collect(),
+                outliers,
+            ),
+            slots: header.stripe.code.seats().map(slot).collect(),
             stage: Stage::Over,
             began: Instant::now(),
             latest: None,
@@ -166,6 +179,7 @@ impl Sender {
             told: Seats::default(),
             is_late: false,
             may_have_landed: false,
+            may_replace: header.stripe.code.spares() > 0,
             waker: None,
         };
         let (HeldBack { token, cut, is_write_back, .. }, held_back) = (*held_back.lock(), held_back.clone());
@@ -283,7 +297,10 @@ impl Sender {
                     tick?;
                     let lacks_only_room = flight.state.lock().sending.lacks_only_room();
                     flight.held_back.lock().awaits_room = lacks_only_room;
-                    flight.step(|state| state.sending.tick(state.overdue_at().is_some_and(|at| at <= Instant::now())));
+                    flight.step(|state| state.tick(Instant::now()));
+                    if flight.roster.calls_for_wide(flight.header.stripe.code) {
+                        return Err(Stop::Again);
+                    }
                 }
             }
         }
@@ -353,6 +370,15 @@ impl State {
             || self.is_late && self.sending.may_confirm()
     }
 
+    fn tick(&mut self, now: Instant) {
+        let is_any_overdue = self.overdue_at().is_some_and(|at| at <= now);
+        // The seats that a hedge calls up get as long as the write has taken so far, before there is another.
+        if self.sending.hedge(is_any_overdue) {
+            self.latest = Some(now);
+        }
+        self.sending.tick(is_any_overdue);
+    }
+
     /// When those that have not answered are late beside those that have. When all are slow the cluster is busy, and a
     /// hedge would make it busier.
     fn overdue_at(&self) -> Option<Instant> {
@@ -406,6 +432,11 @@ impl Flight {
     }
 
     fn send(self: &Arc<Self>, state: &mut State, seat: Seat) {
+        let stripe = &self.header.stripe;
+        if stripe.code.is_spare(seat) && state.slots[seat.index()].fragment.is_empty() {
+            let fragment = stripe.encode_spare(seat, |other| state.slots[other.index()].fragment.clone());
+            state.slots[seat.index()].fragment = fragment;
+        }
         let (peer, slot) = (self.roster.peer(seat), &mut state.slots[seat.index()]);
         if sabotaged(Sabotage::OfferWithLateCursor) {
             slot.cursor = peer.cursor().map(|(cursor, _)| cursor);
@@ -465,6 +496,11 @@ impl Flight {
                 _ => {}
             }
         }
+        if state.may_replace
+            && matches!(refusal, None | Some(Refusal::Full | Refusal::NotReady | Refusal::Stranger))
+        {
+            state.sending.replace(seat);
+        }
         state.sending.note_miss(seat, refusal == Some(&Refusal::Full));
     }
 
@@ -472,7 +508,7 @@ impl Flight {
     /// that a quorum would otherwise remove: the write waits while a healthy server's backlog is full. It never waits for an
     /// outlier, whose deferred fragment is given up instead if its whole budget is used.
     fn trail(&self, seat: Seat, deadline: Instant) -> bool {
-        let State { sending, slots, .. } = &mut *self.state.lock();
+        let State { sending, slots, may_replace, .. } = &mut *self.state.lock();
         let (peer, slot, now) = (self.roster.peer(seat), &mut slots[seat.index()], Instant::now());
         let (backlog, budget) = (peer.trailing(), self.servers.options().trailing_budget);
         let (has_room, is_deferred) = (backlog < budget / HEALTHY_SHARE, sending.deferred().contains(seat));
@@ -487,7 +523,7 @@ impl Flight {
             return false;
         }
         if is_deferred || backlog >= COPY_BEHIND {
-            slot.fragment = Bytes::copy_from_slice(&slot.fragment);
+            (slot.fragment, *may_replace) = (Bytes::copy_from_slice(&slot.fragment), false);
         }
         slot.trailing = Some(peer.trail(slot.fragment.len().max(LEAST_COST)));
         true
@@ -497,7 +533,7 @@ impl Flight {
     fn open_tail(&self) -> Option<OpenTail> {
         let (State { sending, .. }, exposure) = (&*self.state.lock(), self.servers.exposure());
         exposure.note_usual_time(self.usual_time);
-        let has_enough = outlasts_two_old_disks(self.header.stripe.code, sending.holders().len());
+        let has_enough = outlasts_two_old_disks(self.header.stripe.code, sending.holders());
         if sending.stragglers().is_empty() || has_enough && self.servers.cap_cache().is_some() {
             return None;
         }
@@ -510,9 +546,13 @@ impl Flight {
 
     fn shorten_tail(&self, state: &mut State) {
         let stragglers = state.sending.stragglers();
+        state.may_replace &= !stragglers.is_empty();
         for seat in (Seats::all(self.header.stripe.code) - stragglers).iter() {
             let slot = &mut state.slots[seat.index()];
-            (slot.fragment, slot.deferral, slot.trailing) = Default::default();
+            (slot.deferral, slot.trailing) = Default::default();
+            if !state.may_replace {
+                slot.fragment = Bytes::new();
+            }
         }
         state.sending.leave_all_but_stragglers();
         if !stragglers.is_empty() {
@@ -520,7 +560,7 @@ impl Flight {
         }
         self.post_marks(state);
         state.stage = Stage::Over;
-        let skipped = self.header.stripe.code.n() - state.sending.holders().len();
+        let skipped = self.header.stripe.code.filled().saturating_sub(state.sending.holders().len());
         if skipped > 0 {
             tracing::debug!(rare = "skipped a member", header = ?self.header, holders = ?state.sending.holders());
             self.servers.note_skipped(skipped);
@@ -532,6 +572,13 @@ impl Flight {
         self.step(|state| {
             let Stage::Tail { returned, .. } = state.stage else { return false };
             let outliers = self.outliers();
+            // One more fragment costs far less than healing, which fetches k.
+            if state.may_replace && !(state.sending.stragglers() & outliers).is_empty() {
+                (state.sending.stragglers() & outliers).iter().for_each(|seat| state.sending.replace(seat));
+                if (state.sending.stragglers() & outliers).is_empty() {
+                    return true;
+                }
+            }
             let healthy = state.sending.stragglers() - outliers;
             state.sending.release(healthy);
             // A mark without a healthy member would have it heal a fragment that is on its way.
@@ -554,7 +601,7 @@ impl Flight {
         for seat in mark.holders.iter().filter(|_| mark.has_enough_holders()) {
             self.roster.peer(seat).mark(self.servers.host(), self.servers.lull(), mark.clone());
         }
-        match outlasts_two_old_disks(self.header.stripe.code, mark.holders.len()) {
+        match outlasts_two_old_disks(self.header.stripe.code, mark.holders) {
             true => mark.tentative.iter().for_each(|seat| self.roster.peer(seat).owe_sync()),
             false => self.servers.exposure().note_exposed(),
         }

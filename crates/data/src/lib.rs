@@ -28,6 +28,7 @@ mod read_ahead;
 mod rewinds;
 mod room;
 mod round;
+mod seating;
 mod sending;
 mod servers;
 mod settlement;

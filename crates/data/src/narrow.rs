@@ -5,9 +5,14 @@
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use layout::{Code, Layout, Piece};
+use link::health::{Reading, Threshold};
 use parking_lot::Mutex;
+use protocol::Seats;
+use protocol::quorum::stops_writes;
+use tokio::time::Instant;
 
 use crate::Servers;
+use crate::servers::GroupConns;
 
 /// Beyond this, a write's bytes cost more than its messages, however large the file's units are.
 const NARROW_BYTES_MAX: usize = 64 << 10;
@@ -56,10 +61,38 @@ impl Habits {
         }
         let has_room = || servers.roster(piece.group).is_ok_and(|it| !it.prefers_wide.load(Relaxed));
         let is_narrow = !self.writes_large.load(Relaxed) && (fits_a_row(code.core()) || has_room());
-        if is_narrow && code != code.core() {
+        let is_core_fit =
+            || code.spares() == 0 || servers.roster(piece.group).is_ok_and(|it| it.small_code() != code);
+        if is_narrow && code != code.core() && is_core_fit() {
             tracing::debug!(rare = "narrow record", %code);
             return code.core();
         }
         code
+    }
+}
+
+impl GroupConns {
+    /// The code for a small record. That is the core's, unless too few of its members are fit to complete an offer, and the group
+    /// has spare seats with which a wide record can go around them.
+    pub(crate) fn small_code(&self) -> Code {
+        let (code, core) = (self.group.code, self.group.code.core());
+        if self.unfit_in_core().len() + 1 >= core.m() && code.spares() > 0 { code } else { core }
+    }
+
+    /// Whether a record with this code is narrow, and cannot be completed where a wide one could.
+    pub(crate) fn calls_for_wide(&self, code: Code) -> bool {
+        code != self.group.code && stops_writes(code, self.unfit_in_core())
+    }
+
+    fn unfit_in_core(&self) -> Seats {
+        let code = self.group.code;
+        if code.spares() == 0 {
+            return Seats::default();
+        }
+        let now = Instant::now();
+        let readings = Vec::from_iter(code.core().seats().map(|seat| self.peer(seat).reading(now)));
+        let median = Reading::median(&readings);
+        let is_unfit = |it: &Reading| it.is_full || it.is_outlier(median, Threshold::TO_AVOID);
+        code.core().seats().filter(|seat| is_unfit(&readings[seat.index()])).collect()
     }
 }

@@ -15,6 +15,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use layout::Code;
+use protocol::quorum::is_quorum;
 use protocol::store::{Prime, Primed};
 use protocol::{GroupId, Sabotage, Seat, Seats, sabotaged};
 use tokio::time::Instant;
@@ -38,7 +39,7 @@ impl Servers {
             true if sabotaged(Sabotage::OfferInUnprovenEpoch) => Seats::all(code),
             true => (roster.entered() & Seats::all(code)).iter().filter(is_fresh).collect(),
         };
-        if primed.len() > code.k() || sabotaged(Sabotage::OfferUnprimed) {
+        if is_quorum(code, primed) || sabotaged(Sabotage::OfferUnprimed) {
             return Ok(true);
         }
         Box::pin(self.prime_others(roster, code, primed)).await
@@ -76,7 +77,7 @@ impl Servers {
         let (began, given) = (Instant::now(), self.now());
         let (mut round, mut clocks) = (Round::<Prime>::new(self, roster, RETRY), Vec::new());
         (Seats::all(code) - primed).iter().for_each(|seat| round.expect(seat, self.prime_one(roster, seat)));
-        while primed.len() <= code.k() && (primed | round.waiting()).len() > code.k() {
+        while !is_quorum(code, primed) && is_quorum(code, primed | round.waiting()) {
             match round.next().await? {
                 Event::Answer(seat, Primed { clock, .. }, _) => {
                     primed.insert(seat);
@@ -93,7 +94,7 @@ impl Servers {
         if clocks.len() > code.k() {
             self.correct_clock(given, began.elapsed(), &mut clocks);
         }
-        Ok(primed.len() > code.k())
+        Ok(is_quorum(code, primed))
     }
 
     fn prime_one(

@@ -371,7 +371,7 @@ impl Reading<'_> {
         others.sort_by_key(|&seat| avoided.contains(seat));
         let is_in_core = |seat: &&Seat| code.core().has_seat(**seat);
         let lacking =
-            protocol::quorum::read_quorum(code).saturating_sub(wave.keys().filter(is_in_core).count());
+            protocol::quorum::read_quorum(code.core()).saturating_sub(wave.keys().filter(is_in_core).count());
         wave.extend(others.iter().filter(is_in_core).take(lacking).map(|&seat| (seat, Seats::default())));
         for seat in others {
             if wave.len() < self.servers.read_width(code) {
@@ -400,7 +400,10 @@ impl Reading<'_> {
         };
         let mut seats: Vec<_> = code.seats().collect();
         seats.rotate_left(stripe.seat(0).index());
-        seats.sort_by_cached_key(|&seat| (avoided.contains(seat), wait(seat)));
+        // A spare seat has a fragment only if the writer avoided another, and writers too take the first that they can.
+        seats.sort_by_cached_key(|&seat| {
+            (avoided.contains(seat), code.is_spare(seat).then_some(seat), wait(seat))
+        });
 
         let decoded: Seats =
             seats[code.k()..].iter().copied().filter(|&seat| owners.contains(seat)).collect();
@@ -433,6 +436,7 @@ impl Reading<'_> {
                 patience: self.patience,
                 priority: self.servers.options().priority,
             };
+            let mut missing = Vec::new();
             for seat in source.header.stripe.seats_for(hull(source)) {
                 let blocks = source.header.stripe.blocks(seat, hull(source));
                 match gathering
@@ -440,14 +444,16 @@ impl Reading<'_> {
                     .or_else(|| gathering.decode_at_hand(seat, &blocks))
                 {
                     Some(sealed) => copy(source, Blocks { seat, blocks, sealed }),
-                    None => needs.push(async move { (source, gathering.blocks(seat, blocks).await) }),
+                    None => missing.push((seat, blocks)),
                 }
             }
+            let batches = gathering.batches(missing).into_iter();
+            needs.extend(batches.map(|batch| async move { (source, gathering.all_blocks(batch).await) }));
         }
         let mut gathered = stream::iter(needs).buffer_unordered(FETCHES);
         while let Some((source, blocks)) = gathered.next().await {
             // The record may have been reclaimed, so the next attempt looks it up afresh.
-            copy(source, blocks.ok_or(Stop::Again)?);
+            blocks.ok_or(Stop::Again)?.into_iter().for_each(|blocks| copy(source, blocks));
         }
         Ok(())
     }

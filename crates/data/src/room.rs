@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use protocol::quorum::{is_quorum, stops_writes};
 use protocol::room::{AskRoom, Room};
 use protocol::{Seat, Seats};
 use tokio::time::Instant;
@@ -28,7 +29,7 @@ impl Servers {
         let roster = self.roster(group)?;
         let mut round = Round::<AskRoom>::new(self, &roster, FIRST_PAUSE);
         let (mut roomy, mut full, mut due) = (Seats::default(), Seats::default(), Seats::all(code));
-        while roomy.len() <= code.k() {
+        while !is_quorum(code, roomy) {
             for seat in std::mem::take(&mut due).iter() {
                 let call = AskRoom { bytes: bytes(seat) as u64, waited: as_of.elapsed() };
                 round.expect(seat, roster.peer(seat).call(call, Bytes::new()));
@@ -45,7 +46,7 @@ impl Servers {
                 // The group has a new epoch, and perhaps other members.
                 Err(_) => return Ok(()),
             }
-            if full.len() >= code.m() {
+            if stops_writes(code, full) {
                 return Err(Error::Full);
             }
         }

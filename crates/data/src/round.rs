@@ -195,7 +195,7 @@ impl<'a, C: Call<Request = Request>> Round<'a, C> {
 
     fn affirm(&mut self, seat: Seat) {
         self.affirming.insert(seat);
-        if self.affirming.len() >= read_quorum(self.roster.group.code) {
+        if self.affirming.len() >= read_quorum(self.roster.group.code.core()) {
             (self.affirmed, self.affirming) = (Instant::now(), Seats::default());
         }
     }

@@ -12,10 +12,14 @@
 
 use layout::{Code, MAX_SEATS};
 use protocol::guest::Receipt;
-use protocol::quorum::{MemberState, Tally, is_complete_at_once, may_confirm};
+use protocol::quorum::{
+    MemberState, Tally, has_core_majority, is_complete_at_once, is_quorum, may_confirm, stops_writes,
+};
 use protocol::size::Reach;
 use protocol::store::{Ack, Kept};
 use protocol::{GroupId, Header, Mark, Seat, Seats, Timestamp, Version};
+
+use crate::seating::Seating;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Phase {
@@ -54,7 +58,10 @@ pub(crate) struct Heard {
 }
 
 pub(crate) struct Sending {
+    /// The record's code, and the group's.
     code: Code,
+    group_code: Code,
+    seating: Seating,
     version: Version,
     phase: Phase,
     /// Those that have a request now, and those whose latest request is of this phase.
@@ -90,10 +97,19 @@ struct Slot {
 }
 
 impl Sending {
-    pub(crate) fn new(header: &Header, phase: Phase, deferred: Vec<Seat>, outliers: Seats) -> Self {
+    pub(crate) fn new(
+        header: &Header,
+        group_code: Code,
+        phase: Phase,
+        seating: Seating,
+        deferred: Vec<Seat>,
+        outliers: Seats,
+    ) -> Self {
         let (nobody, receipt, clock) = Default::default();
         Self {
             code: header.stripe.code,
+            group_code,
+            seating,
             version: header.version,
             phase,
             waiting: nobody,
@@ -122,12 +138,16 @@ impl Sending {
     pub(crate) fn take_due(&mut self) -> Seats {
         let due = self.due();
         (self.waiting, self.asked) = (self.waiting | due, self.asked | due);
+        if self.phase == Phase::Offer {
+            self.seating.note_offered(due);
+        }
         due
     }
 
     fn due(&self) -> Seats {
         let needless = if self.is_complete_at_once() { self.holders } else { Seats::default() };
-        Seats::all(self.code) - self.asked - self.waiting - self.deferred() - self.left - needless
+        let due = self.seating.filled() - self.asked - self.waiting - self.deferred() - self.left - needless;
+        if self.phase == Phase::Offer { self.seating.ration(due, self.holders) } else { due }
     }
 
     /// Whether a second round need not bring this member its bytes.
@@ -171,6 +191,22 @@ impl Sending {
         self.confirm_unless_more_may_come();
     }
 
+    /// The member has failed in a way that others need not, so a free seat takes its place. Call this before [`Self::note_miss`].
+    pub(crate) fn replace(&mut self, seat: Seat) {
+        if !self.holders.contains(seat) && !self.answered.contains(seat) {
+            self.seating.replace(seat);
+        }
+    }
+
+    /// If members are overdue or have refused, calls up as many free seats as would do without them. Returns whether there were any.
+    pub(crate) fn hedge(&mut self, is_any_overdue: bool) -> bool {
+        let hopeful = self.answered | self.deferred() | self.rationed();
+        let wanted = self.code.k() + 1 + usize::from(self.phase == Phase::Offer);
+        (is_any_overdue || self.waiting.is_empty())
+            && self.outcome().is_none()
+            && self.seating.hedge(hopeful, wanted)
+    }
+
     /// The member has refused or failed. It is asked again at the next tick.
     pub(crate) fn note_miss(&mut self, seat: Seat, is_full: bool) {
         self.waiting.remove(seat);
@@ -198,16 +234,27 @@ impl Sending {
     /// A while has passed with no outcome. It asks those that failed, and those whose standing may have risen since they
     /// answered. If some are overdue, one deferred fragment goes as a hedge.
     pub(crate) fn tick(&mut self, is_any_overdue: bool) {
-        let has_enough_answers = self.answered.len() > self.code.k();
+        let has_enough_answers = is_quorum(self.code, self.answered);
         if is_any_overdue || self.waiting.is_empty() {
             self.make_up_for_one();
             // With those that have declined, staging would have its quorum.
-            self.has_given_up |= self.phase == Phase::Offer && has_enough_answers && !self.may_confirm();
+            let could_stage = has_enough_answers
+                || !self.declined.is_empty() && is_quorum(self.code, self.answered | self.rationed());
+            self.has_given_up |= self.phase == Phase::Offer && could_stage && !self.may_confirm();
         }
         let may_rise =
             |seat: &Seat| has_enough_answers && self.slots[seat.index()].standing < MemberState::CaughtUp;
         let rising = (self.answered - self.declined).iter().filter(may_rise).collect();
         self.ask_again((Seats::all(self.code) - self.answered) | rising);
+    }
+
+    /// The seats whose offers wait until more of the core have taken theirs.
+    fn rationed(&self) -> Seats {
+        if self.phase == Phase::Offer {
+            self.seating.unoffered() - self.deferred() - self.due()
+        } else {
+            Seats::default()
+        }
     }
 
     /// Whether it is an offer that a second round could complete.
@@ -217,7 +264,8 @@ impl Sending {
 
     /// Whether k + 2 members are neither down nor far slower than the rest.
     pub(crate) fn expects_one_round(&self) -> bool {
-        is_complete_at_once(self.code, self.code.n() - self.outliers.len())
+        let expected = self.seating.filled() - self.outliers;
+        is_complete_at_once(self.code, expected.len()) && has_core_majority(self.code, expected)
     }
 
     /// Begins the second round.
@@ -239,7 +287,9 @@ impl Sending {
     }
 
     fn is_complete_at_once(&self) -> bool {
-        self.was_offered && is_complete_at_once(self.code, self.holders.len())
+        self.was_offered
+            && is_complete_at_once(self.code, self.holders.len())
+            && has_core_majority(self.code, self.holders)
     }
 
     pub(crate) fn outcome(&self) -> Option<Outcome> {
@@ -247,9 +297,11 @@ impl Sending {
             || Tally::from_iter(self.answered.iter().map(|seat| (seat, self.slots[seat.index()].standing)));
         match self.phase {
             _ if self.is_complete_at_once() => Some(Outcome::Quorum),
-            Phase::Stage | Phase::Store if tally().completes_write(self.code) => Some(Outcome::Quorum),
-            _ if self.full.len() >= self.code.m() => Some(Outcome::Full),
-            Phase::Offer if self.has_given_up || self.declined.len() >= self.code.m() => {
+            Phase::Stage | Phase::Store if tally().completes_record(self.code, self.group_code) => {
+                Some(Outcome::Quorum)
+            }
+            _ if stops_writes(self.code, self.full) => Some(Outcome::Full),
+            Phase::Offer if self.has_given_up || self.declined.len() >= self.code.losses() => {
                 Some(Outcome::Declined)
             }
             _ => None,
@@ -258,7 +310,7 @@ impl Sending {
 
     /// Whether the members that have no room would make up the quorum.
     pub(crate) fn lacks_only_room(&self) -> bool {
-        !self.full.is_empty() && (self.answered | self.full).len() > self.code.k()
+        !self.full.is_empty() && is_quorum(self.code, self.answered | self.full)
     }
 
     pub(crate) fn heard(&self) -> Heard {
@@ -280,7 +332,7 @@ impl Sending {
 
     /// The members that may yet come to hold the record.
     pub(crate) fn stragglers(&self) -> Seats {
-        (self.waiting | self.deferred()) - self.holders
+        ((self.waiting | self.deferred()) & self.seating.filled()) - self.holders
     }
 
     pub(crate) fn awaits_an_outlier(&self) -> bool {
@@ -298,9 +350,9 @@ impl Sending {
         self.release(seats);
     }
 
-    /// From now on, only the stragglers are sent anything.
+    /// From now on, only the stragglers are sent anything, and any free seats that take their places.
     pub(crate) fn leave_all_but_stragglers(&mut self) {
-        self.left = Seats::all(self.code) - self.stragglers();
+        self.left = self.seating.filled() - self.stragglers();
     }
 
     /// Sends the deferred fragment that is likely to be acknowledged first, if the write may need it.
@@ -361,8 +413,10 @@ mod tests {
         let (file, version, epoch, time) = Default::default();
         let header =
             Header { file, user: 0, version, epoch, time, stripe, kind: protocol::RecordKind::Write };
-        let mut sending = Sending::new(&header, phase, deferred.iter().collect(), outliers);
-        assert_eq!(sending.take_due(), Seats::all(sending.code) - deferred);
+        let code = header.stripe.code;
+        let seating = Seating::choose(code, |_| crate::seating::Fitness::Fit);
+        let mut sending = Sending::new(&header, code, phase, seating, deferred.iter().collect(), outliers);
+        assert_eq!(sending.take_due(), seats(0..code.filled() as u8) - deferred);
         sending
     }
 
@@ -426,6 +480,31 @@ mod tests {
         hear(&mut sending, 0..2, Kept::Record);
         assert_eq!(hear(&mut sending, 2..4, Kept::Intent), (None, seats(3..4)));
         assert!(sending.has_fragment(Seat(3)));
+    }
+
+    #[test]
+    fn a_spare_seat_takes_the_place_of_a_member_of_the_core_once_most_of_that_has_taken_the_offer() {
+        let mut sending = offered("16+4+8");
+        for seat in (0..4).map(Seat) {
+            sending.replace(seat);
+            sending.note_miss(seat, false);
+        }
+        assert_eq!(hear(&mut sending, 5..20, Kept::Tentative), (None, seats(0..0)));
+        assert_eq!(hear(&mut sending, 4..5, Kept::Tentative), (None, seats(20..24)));
+        assert_eq!(hear(&mut sending, 20..22, Kept::Tentative), (Some(Outcome::Quorum), seats(0..0)));
+    }
+
+    #[test]
+    fn an_offer_is_given_up_if_it_waits_for_a_majority_of_the_core_that_has_declined() {
+        let mut sending = offered("16+4+8");
+        for seat in (0..4).map(Seat) {
+            sending.replace(seat);
+            sending.note_miss(seat, false);
+        }
+        hear(&mut sending, 4..5, Kept::Nothing);
+        hear(&mut sending, 5..20, Kept::Tentative);
+        sending.tick(false);
+        assert_eq!(sending.outcome(), Some(Outcome::Declined));
     }
 
     #[test]

@@ -445,7 +445,7 @@ impl Servers {
 
     /// How many members a read should ask at first. A wrong guess costs only a second round trip, or a few headers.
     pub(crate) fn read_width(&self, code: Code) -> usize {
-        if self.0.expects_unsure.load(Relaxed) { unsure_read_quorum(code) } else { read_quorum(code) }
+        if self.0.expects_unsure.load(Relaxed) { unsure_read_quorum(code) } else { read_quorum(code.core()) }
     }
 
     /// Notes whether a read has heard from a member that was [unsure](protocol::store::Found::is_unsure).

@@ -4,6 +4,7 @@
 //! first k that answer. To give up the late answers instead would cost far more bytes just when the network is full: each of
 //! j missing fragments would be fetched again, or decoded from j others of its own.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -36,7 +37,7 @@ impl Spares {
             return None;
         }
         let mut unasked = Vec::from_iter(code.seats().filter(|seat| !asked.contains_key(seat)));
-        unasked.sort_by_key(|&seat| !avoided.contains(seat));
+        unasked.sort_by_key(|&seat| Reverse((avoided.contains(seat), code.is_spare(seat).then_some(seat))));
         let owners = asked.values().fold(Seats::default(), |all, &columns| all | columns);
         Some(Self {
             k: code.k(),

@@ -8,18 +8,22 @@
 //!
 //! Deferring a fragment loses nothing, so it needs no proof that the server is slow, and it works from a mount's
 //! first writes. Giving a fragment up is a separate decision, which `flight.rs` makes on much more evidence.
+//!
+//! A group with spare seats first [leaves its slowest members out](crate::seating), and defers only if more are slow than that.
 
 use std::cmp::Reverse;
 use std::time::Duration;
 
 use protocol::{Seat, Seats};
 
+use crate::seating::{Fitness, Seating};
 use crate::servers::GroupConns;
 use link::health::{Reading, Threshold};
 use link::target::Target;
 
 /// How one record treats a group's slow members.
 pub(crate) struct Choice {
+    pub(crate) seating: Seating,
     /// The members whose fragments it defers, the slowest first.
     pub(crate) deferred: Vec<(Seat, Target)>,
     pub(crate) outliers: Seats,
@@ -31,12 +35,20 @@ pub(crate) struct Choice {
 pub(crate) fn choose(roster: &GroupConns, code: layout::Code, is_offer: bool) -> Choice {
     let now = tokio::time::Instant::now();
     let readings = Vec::from_iter(code.seats().map(|seat| roster.peer(seat).reading(now)));
-    let (usual_time, usual_rate) = (median_write_time(&readings), Reading::median(&readings));
+    let (usual_time, usual_rate) =
+        (median_write_time(&readings[..code.filled()]), Reading::median(&readings));
     let outliers: Seats = code
         .seats()
         .filter(|seat| readings[seat.index()].is_outlier(usual_rate, Threshold::TO_AVOID))
         .collect();
+    let seating = Seating::choose(code, |seat| Fitness::of(&readings[seat.index()], usual_time));
+    // A quorum may need every seat of the core that is filled. A spare seat's fragment needs the others, which a write need not keep.
+    let may_wait = match code.spares() {
+        0 => Seats::all(code),
+        _ => seating.filled().iter().filter(|&it| !code.core().has_seat(it) && !code.is_spare(it)).collect(),
+    };
     let straggler = |(seat, reading): (Seat, &Reading)| {
+        may_wait.contains(seat).then_some(())?;
         let target = Target::new(usual_time, outliers.contains(seat));
         (roster.peer(seat).has_deferred() || !target.delay(reading).is_zero()).then_some((seat, target))
     };
@@ -45,8 +57,8 @@ pub(crate) fn choose(roster: &GroupConns, code: layout::Code, is_offer: bool) ->
         let reading = readings[seat.index()];
         Reverse((reading.down, reading.write_time()))
     });
-    deferred.truncate(code.m() - 1 - usize::from(is_offer));
-    Choice { deferred, outliers, usual_time }
+    deferred.truncate(code.losses() - 1 - usize::from(is_offer));
+    Choice { seating, deferred, outliers, usual_time }
 }
 
 fn median_write_time(readings: &[Reading]) -> Duration {

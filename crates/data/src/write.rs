@@ -321,7 +321,7 @@ impl Writer {
         admit: impl Fn(Epoch) -> Admission,
     ) -> Result<()> {
         let (mut attempts, unfinished) = (Attempts::default(), Unfinished(self));
-        let mut lead = Lead::default();
+        let (mut lead, mut widened) = (Lead::default(), None);
         let mut room_as_of = draft.pinned.as_ref().map(|pinned| pinned.began);
         // An append that has sent a record and failed keeps its turn until the group is fenced, and fences are paced. So
         // those that queued behind such an append ask for room first, and fail with nothing sent.
@@ -333,6 +333,12 @@ impl Writer {
             if !draft.stripe.fits(roster.group.code) {
                 return Err(Error::UnknownGroup(draft.group));
             }
+            if widened.is_none() && roster.calls_for_wide(draft.stripe.code) {
+                tracing::debug!(rare = "narrow record made wide", group = %draft.group);
+                widened =
+                    Some(Box::new(Draft { turn: draft.turn.clone(), ..draft.recoded(roster.group.code) }));
+            }
+            let draft = widened.as_deref().unwrap_or(draft);
             admit(roster.group.epoch).await?;
             let floor = draft.pinned.as_ref().and_then(|pinned| pinned.floor);
             let written = match (self.offer(servers, &roster, draft).await, floor) {
@@ -362,20 +368,21 @@ impl Writer {
                     mem::forget(unfinished);
                     return Ok(());
                 }
-                Err(Stop::Failed(Error::Full)) => {
+                Err(Stop::Failed(Error::Full)) if !roster.calls_for_wide(draft.stripe.code) => {
                     draft.held_back.lock().awaits_room = true;
                     let as_of = *room_as_of.get_or_insert_with(Instant::now);
                     Box::pin(self.await_room(servers, draft, as_of)).await?;
                     attempts.pause(servers).await;
                     draft.held_back.lock().awaits_room = false;
                 }
+                Err(Stop::Failed(Error::Full)) => {}
                 Err(stop) => attempts.after(stop, servers, &roster).await?,
             }
         }
     }
 
     async fn await_room(&self, servers: &Servers, draft: &Draft, as_of: Instant) -> Result<()> {
-        let bytes = |seat: protocol::Seat| draft.fragments[seat.index()].len();
+        let bytes = |seat: protocol::Seat| draft.stripe.sealed_len(seat);
         let room = servers.await_room(draft.group, draft.stripe.code, as_of, bytes).await;
         if matches!(room, Err(Error::Full)) {
             *self.last_full.lock() = Some(Instant::now());

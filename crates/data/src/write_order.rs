@@ -36,6 +36,7 @@ pub struct WriteOrder {
 }
 
 /// One record's place in a [`WriteOrder`].
+#[derive(Clone)]
 pub struct Turn {
     start: u64,
     previous: Option<watch::Receiver<bool>>,

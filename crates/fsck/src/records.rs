@@ -348,7 +348,7 @@ fn judge(stripe: &Stripe, mut sound: Vec<(Seat, Bytes)>) -> Condition {
     let longest = stripe.code.seats().map(|seat| stripe.all_blocks(seat).end).max().unwrap_or(0);
     if others.iter().any(|(seat, sealed)| stripe.rebuild(*seat, 0..longest, sources) != sealed) {
         Condition::WrongParity
-    } else if sound.len() < stripe.code.n() {
+    } else if sound.len() < stripe.code.filled() {
         Condition::Weakened
     } else {
         Condition::Sound

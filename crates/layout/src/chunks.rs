@@ -209,7 +209,7 @@ pub(crate) fn deal(
 /// memory. The start alone makes writers in different runs independent of one another.
 /// The rotation starts elsewhere for each file and group, so that small files spread their data seats too.
 fn deal_in_runs(seed: u64, groups: usize, code: Code, index: u64) -> (usize, u8) {
-    let (groups, seats) = (groups as u64, code.n() as u64);
+    let (groups, seats) = (groups as u64, code.filled() as u64);
     let (run, turn) = (index / groups, index % groups);
     let draw = xxh3_64_with_seed(&run.to_le_bytes(), seed);
     let (start, mut stride) = ((draw >> 32) % groups, u64::from(draw as u32) % groups);

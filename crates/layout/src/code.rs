@@ -39,6 +39,16 @@ impl fmt::Display for Seat {
 }
 
 /// `k` data fragments and `m` parity fragments, of which any `k` give back the rest.
+///
+/// A code may have *spare seats*, each with a further parity column. It is written 16+4+8. A record still has only 16 + 4
+/// fragments: on the first twenty seats, unless some of their servers are slow, full or down.
+///
+/// | at 16+4+8 | | |
+/// |---|--:|---|
+/// | [`n`](Self::n) | 28 | seats |
+/// | [`m`](Self::m) | 12 | parity columns, by which quorums are counted |
+/// | [`filled`](Self::filled) | 20 | fragments of a record, by which space is counted |
+/// | [`losses`](Self::losses) | 4 | of those that it can do without |
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(try_from = "(u8, u8)", into = "(u8, u8)")]
 pub struct Code {
@@ -69,8 +79,11 @@ impl Code {
     }
 
     /// The same code in a group that has this many more seats than a record fills.
+    ///
+    /// The parity columns must stay fewer than k, or else no write could finish in one round.
     pub fn with_spares(self, spares: usize) -> Result<Code, Error> {
-        let fits = spares <= MAX_SEATS - self.k() - self.m();
+        let most = (MAX_SEATS - self.filled()).min(self.k().saturating_sub(self.losses() + 1));
+        let fits = spares == 0 || self.m > 1 && spares <= most;
         if fits { Ok(Code { spares: spares as u8, ..self }) } else { Err(Error::Spares(spares)) }
     }
 
@@ -96,17 +109,18 @@ impl Code {
     /// same parity, so it rides out as many slow or lost servers. It has m + 1 data fragments, because a read must
     /// hear m + 1 members, also with m down. So 16+4 gives 5+4, and 12+3 gives 4+3.
     pub fn for_first_chunk(self) -> Option<Code> {
-        let narrow = Code::new(self.m() + 1, self.m()).ok()?;
-        (self.n() > FIRST_CHUNK_SEATS_MAX && narrow.n() < self.n()).then_some(narrow)
+        let narrow = Code::new(self.losses() + 1, self.losses()).ok()?;
+        (self.filled() > FIRST_CHUNK_SEATS_MAX && narrow.n() < self.filled()).then_some(narrow)
     }
 
     /// The code of a group's *core*, which is its first 2m + 1 seats: 5+4 in 16+4. A code that would gain little is its own core.
     ///
     /// A small write may be a *narrow* record, which has this code and of which the other seats never hear. It has the same parity,
     /// so it survives the same losses. In return, whoever must learn of every record asks members of the core.
+    /// A core has no spare seats, so that of 16+4+8 is 5+4 too.
     pub fn core(self) -> Code {
         let k = self.m + 1;
-        if self.m > 1 && self.k >= 2 * k { Code { k, ..self } } else { self }
+        if self.m > 1 && self.k >= 2 * k { Code { k, m: self.m, spares: 0 } } else { self }
     }
 
     /// Every seat, those of the core first. Each part begins where `turn` says, so that different turns spread the load.
@@ -127,19 +141,39 @@ impl Code {
         self.k.into()
     }
 
-    /// The number of parity fragments.
+    /// The number of parity columns, those of the spare seats included.
     pub fn m(self) -> usize {
-        self.m.into()
+        self.losses() + self.spares()
     }
 
-    /// The number of fragments, and so of seats.
+    /// The number of columns, and so of seats.
     pub fn n(self) -> usize {
         self.k() + self.m()
     }
 
+    /// How many parity fragments a record has, and so how many losses it survives.
+    pub fn losses(self) -> usize {
+        self.m.into()
+    }
+
+    /// How many fragments a record has.
+    pub fn filled(self) -> usize {
+        self.k() + self.losses()
+    }
+
+    /// How many seats it takes to be sure of k fragments of every record, if none of those seats awaits healing.
+    pub fn decodable_from(self) -> usize {
+        self.k() + self.spares()
+    }
+
+    /// Whether a record fills this seat only in place of another.
+    pub fn is_spare(self, seat: Seat) -> bool {
+        (self.filled()..self.n()).contains(&seat.index())
+    }
+
     /// Every seat, in order.
     pub fn seats(self) -> impl DoubleEndedIterator<Item = Seat> + ExactSizeIterator + Clone {
-        (0..self.k + self.m).map(Seat)
+        (0..self.k + self.m + self.spares).map(Seat)
     }
 }
 
@@ -162,16 +196,19 @@ impl FromStr for Code {
     type Err = Error;
 
     fn from_str(text: &str) -> Result<Code, Error> {
-        let count = |digits: &str| digits.trim().parse().ok();
-        let shape = text.split_once('+').and_then(|(k, m)| count(k).zip(count(m)));
-        let (k, m) = shape.ok_or_else(|| Error::CodeSyntax(text.to_owned()))?;
-        Code::new(k, m)
+        let counts: Option<Vec<usize>> = text.split('+').map(|digits| digits.trim().parse().ok()).collect();
+        match counts.as_deref() {
+            Some(&[k, m]) => Code::new(k, m),
+            Some(&[k, m, spares]) => Code::new(k, m)?.with_spares(spares),
+            _ => Err(Error::CodeSyntax(text.to_owned())),
+        }
     }
 }
 
 impl fmt::Display for Code {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{}+{}", self.k, self.m)
+        write!(f, "{}+{}", self.k, self.m)?;
+        if self.spares > 0 { write!(f, "+{}", self.spares) } else { Ok(()) }
     }
 }
 
@@ -187,11 +224,21 @@ mod tests {
 
     #[test]
     fn spare_seats_survive_storing_and_leave_a_dense_code_as_it_was_stored() {
-        let dense = Code::new(2, 2).unwrap();
-        assert_eq!(<(u8, u8)>::from(dense), (2, 2));
+        let dense = Code::new(16, 2).unwrap();
+        assert_eq!(<(u8, u8)>::from(dense), (16, 2));
         for code in (0..MAX_SEATS).filter_map(|spares| dense.with_spares(spares).ok()) {
             assert_eq!(Code::try_from(<(u8, u8)>::from(code)), Ok(code));
         }
-        assert_eq!(dense.with_spares(29), Err(Error::Spares(29)));
+    }
+
+    #[test]
+    fn spare_seats_are_a_third_number_and_must_leave_the_parities_fewer_than_k() {
+        let code: Code = "16 + 4 + 8".parse().unwrap();
+        assert_eq!((code.n(), code.m(), code.filled(), code.losses()), (28, 12, 20, 4));
+        assert_eq!([code.to_string(), code.core().to_string()], ["16+4+8", "5+4"]);
+        assert_eq!("16+4+0".parse(), Code::new(16, 4));
+        for (text, spares) in [("16+4+12", 12), ("20+4+9", 9), ("2+2+1", 1), ("8+1+1", 1)] {
+            assert_eq!(text.parse::<Code>(), Err(Error::Spares(spares)));
+        }
     }
 }

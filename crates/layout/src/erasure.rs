@@ -16,8 +16,8 @@ use crate::Code;
 /// How many coders a thread remembers. Making one inverts a matrix, which costs more than decoding a fragment with it.
 const REMEMBERED_MAX: usize = 1024;
 
-/// A code's k and m, and for a decoder its sources and its target.
-type Purpose = (usize, usize, Option<(Vec<usize>, usize)>);
+/// A code, and for a decoder its sources and its target.
+type Purpose = (Code, Option<(Vec<usize>, usize)>);
 
 thread_local! {
     static REMEMBERED: RefCell<BTreeMap<Purpose, Rc<Coder>>> = const { RefCell::new(BTreeMap::new()) };
@@ -31,14 +31,14 @@ pub(crate) struct Coder {
 }
 
 impl Coder {
-    /// From the data columns to the parity columns.
+    /// From the data columns to the parity columns, less those of the spare seats.
     pub fn parity(code: Code) -> Rc<Coder> {
-        remembered((code.k(), code.m(), None), || Coder::new(generator(code).parity_bytes()))
+        remembered((code, None), || Coder::new(&generator(code).parity_bytes()[..code.losses() * code.k()]))
     }
 
     /// From k different columns to any one.
     pub fn decoder(code: Code, sources: &[usize], target: usize) -> Rc<Coder> {
-        remembered((code.k(), code.m(), Some((sources.to_vec(), target))), || {
+        remembered((code, Some((sources.to_vec(), target))), || {
             let generator = generator(code);
             let row = generator
                 .select_rows(sources)

@@ -12,7 +12,8 @@ use crate::seal::{self, BLOCK, Corrupt, SEALED_BLOCK, Seal};
 use crate::{MAX_SEATS, Seat, Stripe};
 
 impl Stripe {
-    /// The sealed fragments of a record with these bytes, by seat. They share one allocation.
+    /// The sealed fragments of a record with these bytes, by seat. They share one allocation. Spare seats get none:
+    /// see [`Self::encode_spare`].
     ///
     /// # Panics
     /// If `bytes` is not as long as the stripe's range.
@@ -36,6 +37,21 @@ impl Stripe {
         }
         drafts.rotate_right(self.seat(0).index());
         drafts.into_iter().map(|draft| draft.sealed.freeze()).collect()
+    }
+
+    /// The fragment of a spare seat, from those that [`Self::encode`] gave.
+    ///
+    /// # Panics
+    /// If a data fragment is not whole. The result would be wrong parity under sound checksums.
+    pub fn encode_spare(&self, seat: Seat, fragment_of: impl Fn(Seat) -> Bytes) -> Bytes {
+        let data = Vec::from_iter(
+            (0..self.code.k()).map(|column| self.seat(column)).map(|it| (it, fragment_of(it))),
+        );
+        assert!(
+            data.iter().all(|(it, sealed)| sealed.len() == self.sealed_len(*it)),
+            "the data fragments are whole"
+        );
+        self.rebuild(seat, self.all_blocks(seat), &data)
     }
 
     /// Checks that `sealed` is exactly these blocks of a seat's fragment, as far as it has them.
@@ -132,7 +148,8 @@ impl Stripe {
 
     /// An empty draft for each column, with just the room that it will need.
     fn drafts(&self, allocate: impl FnOnce(usize) -> BytesMut) -> Vec<Draft> {
-        let mut drafts: Vec<Draft> = (0..self.code.n()).map(|at| self.draft(at, BytesMut::new())).collect();
+        let mut drafts: Vec<Draft> =
+            (0..self.code.filled()).map(|at| self.draft(at, BytesMut::new())).collect();
         let mut room = allocate(drafts.iter().map(|draft| seal::sealed_len(draft.len)).sum());
         for draft in &mut drafts {
             let rest = room.split_off(seal::sealed_len(draft.len));

@@ -41,8 +41,8 @@ pub enum Error {
         /// Parity fragments asked for.
         m: usize,
     },
-    /// The code has no room for so many spare seats.
-    #[error("{0} spare seats are too many: a group has at most {MAX_SEATS} seats")]
+    /// The code cannot have so many spare seats.
+    #[error("this code cannot have {0} spare seats: use K+M+S with M >= 2, M+S < K and K+M+S <= {MAX_SEATS}")]
     Spares(usize),
     /// No code fits so few failure domains.
     #[error("a cluster needs storage servers in at least 4 failure domains, not {0}")]

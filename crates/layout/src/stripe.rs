@@ -3,6 +3,8 @@
 //! Units go round robin over columns 0..k, and columns k..n are parity. Seat `(column + rotation) % n`
 //! has each column. A data fragment is the record's bytes in its column, end to end, possibly none; a
 //! parity fragment is as long as the longest of those.
+//!
+//! Spare seats take no part in the rotation. Each has the parity column of its own number.
 
 use std::ops::Range;
 
@@ -74,17 +76,20 @@ impl Stripe {
 
     /// A seat that the record does not have gets a column beyond the last, whose fragment is empty.
     pub(crate) fn column(&self, seat: Seat) -> usize {
-        let n = self.code.n();
-        if self.code.has_seat(seat) {
+        let n = self.code.filled();
+        if seat.index() < n {
             (seat.index() + n - usize::from(self.chunk.rotation) % n) % n
         } else {
-            n
+            seat.index().min(self.code.n())
         }
     }
 
     /// The seat that has a column.
     pub fn seat(&self, column: usize) -> Seat {
-        Seat(((column + usize::from(self.chunk.rotation)) % self.code.n()) as u8)
+        match Seat(column as u8) {
+            seat if self.code.is_spare(seat) => seat,
+            _ => Seat(((column + usize::from(self.chunk.rotation)) % self.code.filled()) as u8),
+        }
     }
 
     /// The length of a column's fragment, without checksums.

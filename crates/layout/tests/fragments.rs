@@ -39,6 +39,21 @@ fn seat_of(stripe: &Stripe, offset: u32) -> Seat {
 
 proptest! {
     #[test]
+    fn spare_seats_leave_the_others_their_fragments_and_decode_like_any(
+        dense in stripes().prop_map(|it| Stripe { code: Code::new(16, 4).unwrap(), ..it }),
+        seats in Just(Vec::from_iter((0..28).map(Seat))).prop_shuffle(),
+    ) {
+        let stripe = Stripe { code: dense.code.with_spares(8).unwrap(), ..dense.clone() };
+        let mut fragments = stripe.encode(&bytes_of(&stripe));
+        prop_assert_eq!(&fragments, &dense.encode(&bytes_of(&dense)));
+        for spare in (20..28).map(Seat) {
+            fragments.push(stripe.encode_spare(spare, |seat| fragments[seat.index()].clone()));
+        }
+        let sources = Vec::from_iter(seats[1..].iter().map(|&seat| (seat, fragments[seat.index()].clone())));
+        prop_assert_eq!(&stripe.rebuild(seats[0], stripe.all_blocks(seats[0]), &sources), &fragments[seats[0].index()]);
+    }
+
+    #[test]
     fn any_range_reads_back_from_just_the_blocks_that_hold_it(stripe in stripes(), wanted in ranges()) {
         let fragments = stripe.encode(&bytes_of(&stripe));
         let mut out = vec![0; wanted.len()];

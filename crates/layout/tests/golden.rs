@@ -23,6 +23,20 @@ fn parity_is_byte_for_byte_that_of_isal() {
 }
 
 #[test]
+fn spare_seats_have_the_further_parity_columns_of_isal_whatever_the_rotation() {
+    const COLUMN: usize = 40;
+    let vector =
+        include_str!("isal-parity.txt").lines().find_map(|line| line.strip_prefix("16+16 ")).unwrap();
+    let data: Vec<u8> = (0..16 * COLUMN).map(|i| ((i * i * 7 + i * 13 + 5) % 251) as u8).collect();
+    let (code, chunk) = ("16+4+8".parse().unwrap(), Chunk { start: 0, unit: COLUMN as u32, rotation: 7 });
+    let stripe = Stripe { code, chunk, range: 0..data.len() as u32, salt: 0 };
+    let fragments = stripe.encode(&data);
+    for (seat, expected) in code.seats().skip(16).zip(vector.split(' ')).skip(4) {
+        assert_eq!(hex(&stripe.encode_spare(seat, |it| fragments[it.index()].clone())[..COLUMN]), expected);
+    }
+}
+
+#[test]
 fn a_sealed_block_ends_with_its_masked_crc32c() {
     const CHECK_VALUE: u32 = 0xe306_9283;
     let chunk = Chunk { start: 0, unit: 4096, rotation: 0 };

@@ -105,8 +105,20 @@ fn only_a_large_cluster_gets_a_wide_code() {
 
 #[test]
 fn impossible_codes_are_refused_however_they_arrive() {
-    for text in ["", "8", "8+", "8+2+1", "0+2", "1+1", "1+3", "2+4", "8+0", "31+2", "2+18446744073709551615"]
-    {
+    for text in [
+        "",
+        "8",
+        "8+",
+        "8+2+6",
+        "8+2+1+1",
+        "0+2",
+        "1+1",
+        "1+3",
+        "2+4",
+        "8+0",
+        "31+2",
+        "2+18446744073709551615",
+    ] {
         assert!(text.parse::<Code>().is_err(), "{text}");
     }
     assert_eq!(postcard::from_bytes(&[8, 2]), Ok(Code::new(8, 2).unwrap()));

@@ -15,7 +15,7 @@ const MEMORY: f64 = 1.0;
 const SILENCE: Duration = Duration::from_millis(600);
 /// Every answer counts for at least this many bytes.
 pub const LEAST_COST: usize = 4096;
-/// A server whose connection failed is avoided for this long, and then tried again.
+/// A server whose connection failed, or that is full, is avoided for this long, and then tried again.
 const SHUNNED: Duration = Duration::from_secs(1);
 /// An outlier's rate is this many times lower than the median of its group.
 const OUTLIER_FACTOR: f64 = 4.0;
@@ -53,6 +53,8 @@ pub struct Health {
     quiet_since: Instant,
     last_cost: f64,
     failed: Option<Instant>,
+    /// When it last refused a call for lack of room.
+    full: Option<Instant>,
     write_latency: Duration,
     read_latency: Duration,
     last_read: Instant,
@@ -66,6 +68,8 @@ pub struct Reading {
     rate: Option<f64>,
     /// Whether it counts as down because a call has failed.
     pub down: bool,
+    /// Whether it has lately refused a call for lack of room.
+    pub is_full: bool,
     /// How long the calls in flight should take from first to last, if there are any.
     pub queue_time: Option<Duration>,
     /// How long it has had no call in flight.
@@ -90,6 +94,7 @@ impl Health {
             quiet_since: now,
             last_cost: 0.0,
             failed: None,
+            full: None,
             write_latency: Duration::ZERO,
             read_latency: Duration::ZERO,
             last_read: now,
@@ -144,6 +149,11 @@ impl Health {
         self.failed = Some(now);
     }
 
+    /// It has refused a call for lack of room.
+    pub fn note_full(&mut self, now: Instant) {
+        self.full = Some(now);
+    }
+
     /// The measurements as of now.
     pub fn read(&mut self, now: Instant) -> Reading {
         self.advance(now);
@@ -157,6 +167,7 @@ impl Health {
             waited: self.waited,
             rate: (self.waited > 1e-6).then(|| at_most.min(self.delivered / self.waited)),
             down: self.failed.is_some_and(|at| now < at + SHUNNED),
+            is_full: self.full.is_some_and(|at| now < at + SHUNNED),
             queue_time,
             idle,
             write_latency: self.write_latency,
@@ -195,6 +206,12 @@ impl Reading {
     /// How long a write should take.
     pub fn write_time(&self) -> Duration {
         self.write_latency.max(self.queue_time.unwrap_or_default())
+    }
+
+    /// The same, but its last write counts for less and less while it is idle, so that a server that is passed over is tried again.
+    pub fn faded_write_time(&self) -> Duration {
+        let latency = self.write_latency.mul_f64((-self.idle.as_secs_f64() / MEMORY).exp());
+        latency.max(self.queue_time.unwrap_or_default())
     }
 
     /// Whether it is down, or far slower than a group whose [`Self::median`] this is.

@@ -382,6 +382,9 @@ impl Waiting {
     /// Tells the gauge how many bytes the call has sent and received.
     fn conclude(&self, sent: usize, received: Result<usize, &RpcError>, now: Instant) {
         let mut gauge = self.peer.gauge.lock();
+        if let Err(RpcError::Refused(Refusal::Full)) = received {
+            gauge.note_full(now);
+        }
         match received {
             Ok(0) => {
                 gauge.deliver(sent, now);

@@ -14,6 +14,7 @@ pub mod history;
 pub mod meta;
 pub mod mounts;
 pub mod namespace;
+pub mod placing;
 pub mod position;
 pub mod quiesce;
 pub mod quorum;

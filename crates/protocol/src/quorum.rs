@@ -1,6 +1,10 @@
 //! The definitions that carry the protocol: complete, witness set, absent.
 //!
 //! Each counts only answers given in one and the same epoch; the caller sees to that. `testing/model/` checks them.
+//!
+//! A code with [spare seats](Code::spares) counts them in its m, so each count below holds for 16+4+8 as it would for 16+12. One
+//! thing does not carry over. Any 17 seats of 16+4 include six of the core's nine, but 17 of 28 may include none. So a
+//! [quorum](is_quorum) must also have a majority of the core, and there are two kinds of [witness set](Tally::has_witness_set).
 
 use std::collections::BTreeMap;
 
@@ -69,7 +73,8 @@ impl Tally {
         self.within(if sabotaged(Sabotage::WitnessOutsideCore) { code } else { code.core() })
     }
 
-    fn seats(&self) -> Seats {
+    /// Those that were counted.
+    pub fn seats(&self) -> Seats {
         self.waiting | self.blank | self.joining | self.caught_up
     }
 
@@ -82,8 +87,15 @@ impl Tally {
     ///
     /// Any m + 1 members of the [core](Code::core) include two of its holders, and one loss spares one of those. A blank member knows nothing:
     /// it counts only because it is that one loss, so that no other disk is old.
+    ///
+    /// With spare seats, a wide record may have one holder fewer in the core than a narrow one. So it takes one more member of the
+    /// core, or else enough of the whole group. At 16+4+8 that is five of the core that have caught up, or four and twelve in all.
     pub fn has_witness_set(&self, code: Code) -> bool {
-        self.in_core(code).has_witnesses(code.m())
+        let (core, m) = (self.in_core(code), code.core().m());
+        let knows_wide_records = core.has_witnesses(m + 1)
+            || self.within(code).has_witnesses(code.m())
+            || sabotaged(Sabotage::WitnessAsWithoutSpares);
+        core.has_witnesses(m) && knows_wide_records
     }
 
     /// Whether these members are enough to catch up from, unless [`awaits_acceptance`]. None may be in a vacant seat.
@@ -112,12 +124,19 @@ impl Tally {
 
     /// Whether their acknowledgements let a write return.
     pub fn completes_write(&self, code: Code) -> bool {
-        is_complete(code, self.size()) && self.has_witness_set(code)
+        self.completes_record(code, code)
+    }
+
+    /// The same for a record that may be narrow. Its writer must hear of wide records too, so the witnesses go by the group's code.
+    pub fn completes_record(&self, code: Code, group_code: Code) -> bool {
+        is_complete(code, self.size())
+            && has_core_majority(code, self.seats())
+            && self.has_witness_set(group_code)
     }
 
     /// Whether their answers are enough for a read.
     pub fn serves_read(&self, code: Code) -> bool {
-        self.in_core(code).size() >= read_quorum(code) && self.has_witness_set(code)
+        self.in_core(code).size() >= read_quorum(code.core()) && self.has_witness_set(code)
     }
 }
 
@@ -142,8 +161,40 @@ pub fn awaits_acceptance(group: &Group, standings: &[(Seat, MemberState)]) -> bo
     };
     let tally = Tally::from_iter(standings.iter().copied()).with_blanks(group.vacant_seats());
     !tally.has_witness_set(group.code)
-        && tally.in_core(group.code).blank.len() > group.code.core().k()
+        && (tally.in_core(group.code).blank.len() > group.code.core().k()
+            || tally.blank.len() > group.code.k())
         && standings.iter().any(|&(seat, standing)| standing == MemberState::Blank && !is_accounted_for(seat))
+}
+
+/// Whether these seats include a majority of the core. Any k seats of a code with no spare seats do, so that code asks for nothing.
+pub fn has_core_majority(code: Code, seats: Seats) -> bool {
+    let core = code.core();
+    code.spares() == 0
+        || core == code
+        || (seats & Seats::all(core)).len() >= core.k()
+        || sabotaged(Sabotage::QuorumWithoutCore)
+}
+
+/// Whether these seats are enough for a write. Any two such sets meet, even if one is for a narrow record, and so does every read.
+pub fn is_quorum(code: Code, seats: Seats) -> bool {
+    (seats & Seats::all(code)).len() > code.k() && has_core_majority(code, seats)
+}
+
+/// Whether no write can be completed without one of these seats.
+pub fn stops_writes(code: Code, seats: Seats) -> bool {
+    !is_quorum(code, Seats::all(code) - seats)
+}
+
+/// Whether an offer may go to one more seat outside the core. It has been `sent` to some seats, and `takers` have acknowledged it.
+///
+/// An offer that k members have taken may take effect, so those must include a majority of the core. Otherwise a dead writer's wide
+/// offer could be filled in over a later narrow record, though no member had seen both. So at 16+4+8 it goes to a twelfth
+/// outer seat only once five of the core have taken it.
+pub fn may_offer_outside_core(code: Code, sent: Seats, takers: Seats) -> bool {
+    let core = code.core();
+    (sent - Seats::all(core)).len() < code.k() - core.k()
+        || has_core_majority(code, takers)
+        || sabotaged(Sabotage::OfferAroundCore)
 }
 
 /// Whether a code's writes may be [offered](crate::store::WriteMode::Offer). An offer that k members have taken may take
@@ -160,10 +211,12 @@ pub fn is_complete_at_once(code: Code, holders: usize) -> bool {
     holders > code.k() + usize::from(!sabotaged(Sabotage::CompleteOfferEarly))
 }
 
-/// Whether every witness set includes three of this many holders, so that two old disks cannot hide their record. With one
+/// Whether every witness set includes three of these holders, so that two old disks cannot hide their record. With one
 /// parity a witness set has only two members, and no write can do better than to reach all.
-pub fn outlasts_two_old_disks(code: Code, holders: usize) -> bool {
-    holders >= (code.k() + 2).min(code.n())
+pub fn outlasts_two_old_disks(code: Code, holders: Seats) -> bool {
+    let has_enough_in_core =
+        code.spares() == 0 || (holders & Seats::all(code.core())).len() > code.core().k();
+    holders.len() >= (code.k() + 2).min(code.n()) && has_enough_in_core
 }
 
 /// Whether members may be made firm holders of an offer, once so many have its fragments. Then it stays decodable after a loss.
@@ -191,7 +244,8 @@ impl Header {
         match self.is_compaction() {
             true => holders.len() == code.n(),
             false => {
-                is_complete(code, (holders - tentative).len()) || is_complete_at_once(code, holders.len())
+                (is_complete(code, (holders - tentative).len()) || is_complete_at_once(code, holders.len()))
+                    && has_core_majority(code, holders)
             }
         }
     }
@@ -226,7 +280,8 @@ pub fn floor_stops_compactions(code: Code) -> bool {
     code.k() <= code.m() || stages_compactions(code)
 }
 
-/// How many members a read must hear: m + 1, but never all of them, so that one silent member stops no read.
+/// How many members a read must hear: m + 1, but never all of them, so that one silent member stops no read. Readers go by the
+/// [core's](Code::core) code.
 pub fn read_quorum(code: Code) -> usize {
     (code.m() + 1).min(code.n() - 1)
 }
@@ -266,21 +321,26 @@ pub fn fence_quorum(code: Code) -> usize {
     code.n() - read_quorum(code) + 1
 }
 
+/// Whether an epoch can serve no read, and complete no write, once these seats have left it.
+pub fn lifts_fence(code: Code, seats: Seats) -> bool {
+    seats.len() >= fence_quorum(code) && has_core_majority(code, seats)
+}
+
 /// Whether a file's records from earlier epochs are decided for good. `settled` has the members that take no more
 /// writes of those epochs, and have marked every such record that they know.
 ///
 /// Absent is not enough: a settler that misses one lacker's answer fills in a record that k members hold, though
-/// readers have passed over it. But a record that m + 1 members of the core lack has fewer than k fragments, and cannot be
+/// readers have passed over it. But a record that m + 1 of its own seats lack has fewer than k fragments, and cannot be
 /// decoded once they have freed what they staged. A seat with a former does not count, since the former may have a fragment. That does not matter if every
 /// member has caught up and none knows the record, because then nobody can ask for it to be settled.
 ///
 /// An old disk can bring a dropped fragment back. [`crate::FileEvent::Settled`] keeps that record from being filled in.
 pub fn are_settled(group: &Group, settled: &[(Seat, MemberState)]) -> bool {
-    let without_formers = settled
-        .iter()
-        .filter(|&&(seat, _)| group.code.core().has_seat(seat) && group.member(seat).formers.is_empty());
+    let without_formers: Seats =
+        settled.iter().map(|&(seat, _)| seat).filter(|&seat| group.member(seat).formers.is_empty()).collect();
+    let leaves_too_few = |code: Code| (without_formers & Seats::all(code)).len() > code.m();
     let caught_up = settled.iter().filter(|(_, standing)| *standing == MemberState::CaughtUp);
-    without_formers.count() > group.code.m() || caught_up.count() == group.code.n()
+    leaves_too_few(group.code.core()) && leaves_too_few(group.code) || caught_up.count() == group.code.n()
 }
 
 /// What is known about a record.
@@ -326,7 +386,7 @@ impl Evidence {
                 self.inherited_waiting.insert(seat)
             }
             Holding::Inherited(MemberState::Blank) => self.inherited_blank.insert(seat),
-            Holding::Inherited(_) => self.inherited.insert(seat),
+            Holding::Inherited(_) | Holding::Excused => self.inherited.insert(seat),
         }
     }
 

@@ -227,6 +227,8 @@ pub enum Holding {
     TentativeOnceBlank,
     /// It has a former's fragment, which the seat never held firmly. It is a source, but no holder.
     EntrustedTentative,
+    /// It has the mark and wants no fragment, because enough other seats have theirs. Only a code with spare seats has this.
+    Excused,
 }
 
 impl Holding {

@@ -220,6 +220,14 @@ rules! {
     OutvoteOnceBlank,
     /// The settler fills in an offer without first having k + 1 members keep a fragment.
     FillUnstaged,
+    /// With spare seats, any k + 1 members are a quorum, even if few of them are in the core.
+    QuorumWithoutCore,
+    /// With spare seats, m members of the core are a witness set, as they are without.
+    WitnessAsWithoutSpares,
+    /// An offer goes to spare seats before a majority of the core has taken it.
+    OfferAroundCore,
+    /// A member is excused from healing a record that is one fragment short.
+    ExcuseEarly,
     /// A blank member that adopts a header counts as one that has only restarted.
     AdoptAsSound,
     /// A successor never counts against an offer that its former held only tentatively.

@@ -17,7 +17,7 @@ use protocol::namespace::{CheckUsage, UsageCheck};
 use protocol::status::{Health, ServerState, Status};
 use protocol::store::{Answer, Fetch, Found, Lookup, Priority, Request};
 use protocol::wire::{self, Call};
-use protocol::{FileId, Group, Header, Holding, Ranges};
+use protocol::{FileId, Group, Header, Holding, Ranges, Sighting};
 use tokio::time::{Instant, sleep};
 use transport::{Link, Message, Service};
 
@@ -107,7 +107,8 @@ fn describe(status: &Status) -> String {
     format!("{}\n  {:?}\n  servers {servers:?}\n  voters {:?}", status.health, status.findings, status.voters)
 }
 
-/// Waits until every member has a sound fragment of every live record of a file, and nothing else.
+/// Waits until every member has a sound fragment of every live record of a file, and nothing else. With spare seats, every member
+/// must know each of those records, and enough of them must have a fragment.
 pub(crate) async fn inspect_file(
     cluster: &Cluster,
     client: &client::Client,
@@ -124,11 +125,21 @@ pub(crate) async fn inspect_file(
                 layout.pieces(0..cluster.plan.reach()).filter(|piece| piece.group == group.id).collect();
             let members =
                 group.code.seats().map(|seat| Member::new(cluster, group, seat).inspect(file, &pieces));
-            let held = try_join_all(members).await?;
-            for (seat, other) in group.code.seats().zip(&held) {
-                let one = Vec::from_iter(held[0].iter().filter(|it| it.stripe.code.has_seat(seat)).cloned());
-                if one != *other {
+            let known = try_join_all(members).await?;
+            let headers = |records: &[Sighting]| Vec::from_iter(records.iter().map(|it| it.header.clone()));
+            for (seat, other) in group.code.seats().zip(known.iter().map(|it| headers(it))) {
+                let mut one = headers(&known[0]);
+                one.retain(|it| it.stripe.code.has_seat(seat));
+                if one != other {
                     return Err(format!("the members of group {} differ:\n  {one:?}\n  {other:?}", group.id));
+                }
+            }
+            for header in headers(&known[0]) {
+                let holds = |it: &&Sighting| it.header == header && it.holding == Holding::Fragment;
+                let (holders, filled) =
+                    (known.iter().flatten().filter(holds).count(), header.stripe.code.filled());
+                if holders < filled || header.is_compaction() && holders > filled {
+                    return Err(format!("{holders} members of group {} hold {header:?}", group.id));
                 }
             }
         }
@@ -147,7 +158,7 @@ pub(crate) async fn first_fragment(
 ) -> bytes::Bytes {
     let member = Member::new(cluster, group, seat);
     let held = member.inspect_piece(file, piece).await.expect("the member is healed");
-    member.verify(&held[0]).await.expect("the fragment is sound")
+    member.verify(&held[0].header).await.expect("the fragment is sound")
 }
 
 /// The records that each member has in a piece of a file.
@@ -158,8 +169,10 @@ pub(crate) async fn records(
     file: FileId,
     piece: &Piece,
 ) -> Vec<Vec<Header>> {
-    let held = async |seat| Member::new(cluster, group, seat).inspect_piece(file, piece).await;
-    try_join_all(group.code.seats().map(held)).await.expect("the members are healed")
+    let known = async |seat| Member::new(cluster, group, seat).inspect_piece(file, piece).await;
+    let known = try_join_all(group.code.seats().map(known)).await.expect("the members are healed");
+    let held = |it: Sighting| it.holding.is_held().then_some(it.header);
+    known.into_iter().map(|records| records.into_iter().filter_map(held).collect()).collect()
 }
 
 /// The same from a member that may only have staged it, so that the header must come from the seat `holder`.
@@ -172,7 +185,7 @@ pub(crate) async fn staged_fragment(
     piece: &Piece,
 ) -> Result<bytes::Bytes, String> {
     let held = Member::new(cluster, group, holder).inspect_piece(file, piece).await?;
-    Member::new(cluster, group, seat).verify(&held[0]).await
+    Member::new(cluster, group, seat).verify(&held[0].header).await
 }
 
 /// The standing that a member gives in its answer to a lookup.
@@ -204,14 +217,14 @@ impl<'a> Member<'a> {
         }
     }
 
-    /// The records that it holds.
-    async fn inspect(self, file: FileId, pieces: &[Piece]) -> Result<Vec<Header>, String> {
+    /// The records that it holds, or is excused from.
+    async fn inspect(self, file: FileId, pieces: &[Piece]) -> Result<Vec<Sighting>, String> {
         let held = try_join_all(pieces.iter().map(|piece| self.inspect_piece(file, piece))).await;
         held.map(|held| held.concat())
             .map_err(|why| format!("{} in group {}: {why}", self.link.address(), self.group.id))
     }
 
-    async fn inspect_piece(&self, file: FileId, piece: &Piece) -> Result<Vec<Header>, String> {
+    async fn inspect_piece(&self, file: FileId, piece: &Piece) -> Result<Vec<Sighting>, String> {
         let (at, chunk, mut range) = (self.group.at(), piece.chunk.start, piece.range.clone());
         let mut held = Vec::new();
         while !range.is_empty() {
@@ -227,16 +240,18 @@ impl<'a> Member<'a> {
             if range == piece.range && found.end >= range.end {
                 check_none_covered(piece, &found)?;
             }
-            if let Some(record) =
-                found.records.iter().find(|it| !it.marked || it.holding != Holding::Fragment)
-            {
+            let is_finished = |it: &Sighting| match it.holding {
+                Holding::Excused => it.marked && it.header.stripe.code.spares() > 0,
+                holding => it.marked && holding == Holding::Fragment,
+            };
+            if let Some(record) = found.records.iter().find(|it| !is_finished(it)) {
                 return Err(format!("it has not finished with {record:?}"));
             }
             range.start = found.end;
-            held.extend(found.records.into_iter().map(|record| record.header));
+            held.extend(found.records);
         }
-        try_join_all(held.iter().map(|header| self.verify(header))).await?;
-        held.sort_by_key(|header| header.version);
+        try_join_all(held.iter().filter(|it| it.holding.is_held()).map(|it| self.verify(&it.header))).await?;
+        held.sort_by_key(|it| it.header.version);
         held.dedup();
         Ok(held)
     }

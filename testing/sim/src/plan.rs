@@ -19,6 +19,9 @@ pub(crate) const IMPATIENCE: Duration = Duration::from_secs(2);
 /// The codes of large clusters. A seed with one of these takes several times as long, so only some have one.
 const WIDE_CODES: [(u32, &str); 4] = [(2, "8+3"), (2, "12+3"), (1, "12+4"), (2, "16+4")];
 const WIDE_SHARE: f64 = 0.06;
+/// Codes with spare seats: with no core, with a core that any k + 1 seats meet, and with one that they need not.
+const SPARE_CODES: [(u32, &str); 5] = [(2, "4+2+1"), (2, "6+2+1"), (4, "6+2+3"), (1, "8+3+4"), (1, "16+4+8")];
+const SPARE_SHARE: f64 = 0.05;
 /// The share of seeds whose cluster changes its code.
 const MIXED_SHARE: f64 = 0.15;
 /// The choices for [`Plan::kill_share`].
@@ -98,8 +101,12 @@ pub struct Plan {
 impl Plan {
     /// Any plan at all.
     pub fn draw(dice: &Dice) -> Self {
-        let wide = dice.chance(WIDE_SHARE).then(|| dice.weighted(&WIDE_CODES).parse().expect("a valid code"));
-        Self::draw_with_code(dice, wide)
+        let codes = match dice.word() as f64 / u64::MAX as f64 {
+            ..WIDE_SHARE => Some(&WIDE_CODES[..]),
+            draw if draw < WIDE_SHARE + SPARE_SHARE => Some(&SPARE_CODES[..]),
+            _ => None,
+        };
+        Self::draw_with_code(dice, codes.map(|codes| dice.weighted(codes).parse().expect("a valid code")))
     }
 
     /// Any plan with this code, or else with a narrow one.

@@ -32,6 +32,10 @@ const OUT_OF_REACH: &[(&str, &str)] = &[
     ("migrated", "drawn seeds have no directory of an older format; staged in the node's tests of upgrades"),
     ("mount evicted", "drawn seeds evict nobody; staged in the node's tests of evictions"),
     ("mount hears of its eviction", "drawn seeds evict nobody; staged in the node's tests of evictions"),
+    (
+        "narrow record made wide",
+        "needs spare seats, and m down in a core; staged in the node's tests of spare seats",
+    ),
     ("new epoch to decide afresh", "needs a record with too few staged fragments; staged in regressions.rs"),
     ("no time to decode", "needs a long queue of rebuilds; staged in the node's tests of rebuilds"),
     ("outdated voter elected", "needs `stripeline recover`, which only `--restores` runs"),

@@ -28,6 +28,9 @@ pub fn spring(rule: Sabotage, seed: u64) -> Report {
     if let Some(report) = crate::scenarios::offers::spring(rule, seed) {
         return report;
     }
+    if let Some(report) = crate::scenarios::spare_seats::spring(rule, seed) {
+        return report;
+    }
     match rule {
         Sabotage::WaitForNoFormer | Sabotage::TrustOldDisk => {
             let trouble =
@@ -261,8 +264,9 @@ pub(crate) fn members_then_spares(cluster: &Cluster, worker: &Worker) -> Vec<Nod
         .expect("it came with the open");
     let mut servers = servers(cluster);
     let seat = |server: &Node| group.seat_of(group.server_at(&format!("{}:1", server.name()))?);
-    // Seats differ only in a group that has a core.
-    servers.sort_by_key(|it| (seat(it).is_none(), seat(it).filter(|_| group.code != group.code.core())));
+    // Seats differ only in a group that has a core, or spare seats.
+    let have_order = group.code != group.code.core() || group.code.spares() > 0;
+    servers.sort_by_key(|it| (seat(it).is_none(), seat(it).filter(|_| have_order)));
     servers
 }
 

@@ -11,7 +11,7 @@ pub enum Code {
     /// Give new files this code. Existing files keep theirs
     #[command(after_help = "Example:\n  stripeline code set 16+4")]
     Set {
-        /// Data and parity fragments
+        /// Data and parity fragments, and perhaps spare seats, as in 16+4+8
         #[arg(value_name = "K+M", value_parser = crate::values::new_code)]
         code: layout::Code,
         /// The code of each file's first chunk, which is all that a small file has [default: for a wide code, a narrow
@@ -24,7 +24,7 @@ pub enum Code {
     /// Make groups of a code, for `setstripe --code` to choose
     #[command(after_help = "Example:\n  stripeline code add 8+2")]
     Add {
-        /// Data and parity fragments
+        /// Data and parity fragments, and perhaps spare seats, as in 16+4+8
         #[arg(value_name = "K+M", value_parser = crate::values::new_code)]
         code: layout::Code,
         #[command(flatten)]

@@ -31,7 +31,7 @@ impl Df {
 
 /// How much more file data fits, if it is spread evenly.
 fn room(status: &Status) -> u64 {
-    status.code.map_or(0, |code| status.space().free / code.n() as u64 * code.k() as u64)
+    status.code.map_or(0, |code| status.space().free / code.filled() as u64 * code.k() as u64)
 }
 
 fn as_json(status: &Status) -> Value {
@@ -52,7 +52,7 @@ fn report(status: &Status) -> String {
     let total = row("total".to_owned(), "", status.space(), String::new());
     let table = table(["SERVER", "ADDRESS", "SIZE", "USED", "FREE", "FULL", ""], 2, rows.chain([total]));
     let small = status.first_code.map(|code| {
-        let room = bytes(status.space().free / code.n() as u64 * code.k() as u64);
+        let room = bytes(status.space().free / code.filled() as u64 * code.k() as u64);
         format!("Files of one chunk use {code}, so there is room for {room} of those.\n")
     });
     format!(

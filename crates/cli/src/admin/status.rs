@@ -200,7 +200,8 @@ pub fn suggested_code(status: &Status) -> Option<Code> {
     let up = status.servers.iter().filter(|server| server.state == ServerState::Up);
     let domains = up.clone().map(|server| &server.domain).collect::<BTreeSet<_>>().len();
     let (now, usual) = (status.code?, Code::default_for(up.count(), domains).ok()?);
-    (usual != now && usual.m() >= now.m() && usual.k() * now.n() >= now.k() * usual.n()).then_some(usual)
+    (usual != now && now.spares() == 0 && usual.m() >= now.m() && usual.k() * now.n() >= now.k() * usual.n())
+        .then_some(usual)
 }
 
 fn space(status: &Status) -> String {

@@ -116,5 +116,5 @@ impl Write {
 
 pub(crate) fn encoded_size(file: &OpenFile, offset: u64, length: usize) -> usize {
     let code = file.handle.layout().code_at(offset);
-    length * code.n() / code.k()
+    length * code.filled() / code.k()
 }

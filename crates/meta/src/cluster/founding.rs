@@ -111,7 +111,9 @@ fn missing_groups(
         layouts::check_code(charter, code).map_err(|error| CodeError::Impossible(error.to_string()))?;
         let lists = placement::grow(&sites, &survey.seatings(code), shortfall(survey, code), code.n());
         let mut lists = lists.ok_or(CodeError::TooFewDomains { code, domains })?;
-        placement::spread_cores(&mut lists, code.core().n());
+        // Each server gets its share of the seats that records fill first, and then of the cores among those.
+        placement::spread_first_seats(&mut lists, code.n(), code.filled());
+        placement::spread_first_seats(&mut lists, code.filled(), code.core().filled());
         groups.extend(lists.into_iter().map(|members| (code, members)));
     }
     Ok(groups)

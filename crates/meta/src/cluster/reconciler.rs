@@ -17,7 +17,7 @@ use std::time::Duration;
 
 use layout::{Code, GroupId, Seat};
 use protocol::cluster::SeatReport;
-use protocol::quorum::{MemberState, Tally, fence_quorum};
+use protocol::quorum::{MemberState, Tally, fence_quorum, has_core_majority, is_quorum, lifts_fence};
 use protocol::{At, Group, Member, Seats, ServerId};
 use tokio::time::Instant;
 
@@ -102,7 +102,7 @@ impl Reconciler {
             let needs_a_spare = unfilled.iter().any(|&(other, _)| other == index);
             let (whole, others): (Vec<_>, Vec<_>) =
                 group.code.seats().partition(|&seat| lacks_no_fragment(survey, group, seat));
-            whole.len() >= group.code.k()
+            whole.len() >= group.code.decodable_from()
                 && (needs_a_spare || others.into_iter().all(|seat| lacks_only_room(survey, group, seat)))
         };
         self.self_sufficient =
@@ -241,8 +241,8 @@ impl Reconciler {
         let server = |seat| group.member(seat).server;
         let lagging =
             group.code.seats().filter(|&seat| survey.standing(group, seat) != Some(MemberState::CaughtUp));
-        // With m members lacking, writes wait.
-        let urgent = lagging.count() >= group.code.m().max(2) || self.blocked.contains_key(&group.id);
+        // With m members lacking, writes wait. With spare seats they may not, but earlier records can bear no further loss.
+        let urgent = lagging.count() >= group.code.losses().max(2) || self.blocked.contains_key(&group.id);
         let grace = if urgent { survey.tuning.short_grace() } else { survey.tuning.grace };
 
         // After an outage, members return one by one. The last ones deserve some grace from then on.
@@ -295,7 +295,8 @@ fn can_replace(survey: &ClusterSnapshot, group: &Group, span: Duration) -> bool 
     };
     let seated: Seats = group.code.seats().filter(is_fenced_heir).collect();
     let heirs = if heirless.is_empty() { heirless } else { heirless | seated };
-    let unfences = tally.size() + group.forced_vacancies().len() + heirs.len() >= fence_quorum(group.code);
+    let unfences = tally.size() + group.forced_vacancies().len() + heirs.len() >= fence_quorum(group.code)
+        && has_core_majority(group.code, tally.seats() | group.forced_vacancies() | heirs);
     // A witness set counts one blank member at most, so it does not matter which seat the successor takes.
     let (with_heirs, with_successor) = (tally.with_blanks(heirs), tally.with_blanks(Seats::all(group.code)));
     unfences && (with_successor.has_witness_set(group.code) || with_heirs.lets_catch_up(group))
@@ -309,8 +310,8 @@ fn has_witnesses(survey: &ClusterSnapshot, group: &Group) -> bool {
 
 /// Whether too few members are up to complete a write.
 fn stalls_writes(survey: &ClusterSnapshot, group: &Group) -> bool {
-    group.members.iter().filter(|member| !member.forced && survey.is_up(member.server)).count()
-        <= group.code.k()
+    let is_up = |&seat: &Seat| !group.member(seat).forced && survey.is_up(group.member(seat).server);
+    !is_quorum(group.code, group.code.seats().filter(is_up).collect())
 }
 
 fn lacks_no_fragment(survey: &ClusterSnapshot, group: &Group, seat: Seat) -> bool {
@@ -416,7 +417,7 @@ fn release(survey: &ClusterSnapshot, group: &Group) -> Option<GroupChange> {
     let has_stuck_compaction = group.code.seats().filter_map(report).any(|it| it.has_stuck_compaction);
     // If it was ever complete, the other seats must suffice to decode it.
     let changing = group.members.iter().filter(|member| !member.formers.is_empty()).count();
-    let spares_compactions = changing <= group.code.m();
+    let spares_compactions = changing <= group.code.losses();
     let has_all_else = |report: &SeatReport| {
         report.standing == MemberState::CaughtUp
             && report.lacks_only_withheld()
@@ -429,7 +430,7 @@ fn release(survey: &ClusterSnapshot, group: &Group) -> Option<GroupChange> {
     let may_need_staged = |seat| {
         let Member { since, formers, .. } = group.member(seat);
         let has_trace = |it: &&SeatReport| it.oldest_unfinished.unwrap_or(it.at.epoch) < *since;
-        (reports.len() <= group.code.k() || reports.iter().any(has_trace))
+        (reports.len() <= group.code.decodable_from() || reports.iter().any(has_trace))
             && formers.iter().any(|former| !former.is_lost())
     };
     let done = |&seat: &Seat| {
@@ -446,7 +447,7 @@ fn unbar(survey: &ClusterSnapshot, group: &Group, lost: Seat) -> Option<GroupCha
     // A compaction only repeats other records, and cannot be decided until the lost member is replaced. If it was ever
     // complete, the seats that are neither lost nor changing hands must suffice to decode it.
     let is_unsettled = |&seat: &Seat| seat == lost || !group.member(seat).formers.is_empty();
-    let spares_compactions = group.code.seats().filter(is_unsettled).count() <= group.code.m();
+    let spares_compactions = group.code.seats().filter(is_unsettled).count() <= group.code.losses();
     // To catch up, or to decide their unmarked records, the others may need the lost member replaced first.
     let lacks_nothing = |seat| {
         let report = survey.report(group, seat).filter(|report| report.at == group.at());
@@ -465,7 +466,7 @@ fn unbar(survey: &ClusterSnapshot, group: &Group, lost: Seat) -> Option<GroupCha
         })
     };
     // The member may also be fenced still, and then they must be able to lift that fence though one of them is lost.
-    let survive_a_loss = group.code.m() > 1 && group.code.n() - 2 >= fence_quorum(group.code);
+    let survive_a_loss = group.code.losses() > 1 && group.code.n() - 2 >= fence_quorum(group.code);
     let others_suffice = survive_a_loss && group.code.seats().all(|seat| seat == lost || is_complete(seat));
     let is_removed = group.member(lost).forced || survey.is_gone(group.member(lost).server);
     let spares_lost_seat = others_sound && (others_suffice || is_removed);
@@ -536,7 +537,7 @@ fn awaited_formers(survey: &ClusterSnapshot, group: &Group) -> Vec<ServerId> {
 /// The silent formers that could still serve an earlier epoch, if so many could that their successors stay fenced.
 fn formers_behind_a_fence(survey: &ClusterSnapshot, group: &Group) -> Vec<ServerId> {
     let is_silent = |server| survey.is_overdue(server, Duration::ZERO);
-    let (mut have_left, mut blockers) = (group.forced_vacancies().len(), Vec::new());
+    let (mut have_left, mut blockers) = (group.forced_vacancies(), Vec::new());
     for seat in
         group.code.seats().filter(|&seat| !group.member(seat).forced && !is_silent(group.member(seat).server))
     {
@@ -544,12 +545,13 @@ fn formers_behind_a_fence(survey: &ClusterSnapshot, group: &Group) -> Vec<Server
         let formers =
             group.member(seat).formers.iter().filter(|it| is_fenced && !it.is_lost() && is_silent(it.server));
         match Vec::from_iter(formers.map(|former| former.server)) {
-            formers if formers.is_empty() => have_left += 1,
-            formers => blockers.push(formers),
+            formers if formers.is_empty() => have_left.insert(seat),
+            formers => blockers.push((seat, formers)),
         }
     }
-    let are_needed = (have_left + 1..=have_left + blockers.len()).contains(&fence_quorum(group.code));
-    if are_needed { blockers.concat() } else { Vec::new() }
+    let blocked: Seats = blockers.iter().map(|&(seat, _)| seat).collect();
+    let are_needed = !lifts_fence(group.code, have_left) && lifts_fence(group.code, have_left | blocked);
+    blockers.into_iter().filter(|_| are_needed).flat_map(|(_, formers)| formers).collect()
 }
 
 fn others_ready(survey: &ClusterSnapshot, group: &Group, seat: Seat) -> bool {

@@ -240,7 +240,7 @@ fn check_groups_known(survey: &ClusterSnapshot) -> Result<(), DrainError> {
     }
     let unreported = || (0..).map(GroupId).find(|&id| roster.group(id).is_none());
     let group = unconfirmed.first().map(|group| group.id).or_else(unreported).unwrap_or_default();
-    let needed = roster.charter.map_or(1, |charter| charter.code.m());
+    let needed = roster.charter.map_or(1, |charter| charter.code.losses());
     Err(DrainError::MayHoldLastCopy { groups, undecodable: 0, group, sound: 0, needed })
 }
 
@@ -255,7 +255,7 @@ pub fn check_needless(survey: &ClusterSnapshot, leaver: ServerId) -> Result<(), 
             let is_filled = |report: &SeatReport| group.member(seat).formers.is_empty() || report.wanted == 0;
             survey.report(group, seat).is_some_and(|it| it.standing >= MemberState::Joining && is_filled(it))
         };
-        group.code.seats().filter(has_shard).count() < group.code.k()
+        group.code.seats().filter(has_shard).count() < group.code.decodable_from()
     };
     let undecodable = needy.iter().filter(|(group, _)| is_undecodable(group)).count();
     Err(DrainError::MayHoldLastCopy { groups: needy.len(), undecodable, group: group.id, sound, needed })
@@ -275,13 +275,15 @@ fn shortfall(survey: &ClusterSnapshot, group: &Group, leaver: ServerId) -> Optio
         report.wanted == 0 && witnesses.iter().all(|(_, other)| !other.uninformed.contains(seat))
     };
     let whole = witnesses.iter().filter(is_whole).count();
-    [(witnesses.len(), group.code.m()), (whole, group.code.k())].into_iter().find(|(have, need)| have < need)
+    [(witnesses.len(), group.code.m()), (whole, group.code.decodable_from())]
+        .into_iter()
+        .find(|(have, need)| have < need)
 }
 
 fn check_sources(survey: &ClusterSnapshot, group: &Group, leaver: ServerId) -> Result<(), DrainError> {
     let others = group.code.seats().filter(|&seat| group.member(seat).server != leaver);
     let sound = others.filter(|&seat| survey.standing(group, seat) == Some(MemberState::CaughtUp)).count();
-    let needed = fence_quorum(group.code);
+    let needed = fence_quorum(group.code) + group.code.spares();
     if sound < needed { Err(DrainError::WouldLoseData { group: group.id, sound, needed }) } else { Ok(()) }
 }
 

@@ -111,7 +111,7 @@ fn for_writes(survey: &ClusterSnapshot) -> Option<Shortage> {
     for group in &survey.roster.groups {
         let mut short = Vec::from_iter(group.members.iter().filter_map(|member| lack(member.server)));
         short.sort_by_key(|&(disk, lack)| (lack.wanted, disk));
-        lacks.extend(short.into_iter().rev().skip(group.code.m() - 1));
+        lacks.extend(short.into_iter().rev().skip(group.code.losses() - 1));
     }
     (!lacks.is_empty()).then_some(Shortage { lacks, needs_all: false })
 }

@@ -145,7 +145,7 @@ pub fn group_ids(tables: &Tables) -> Result<BTreeMap<Code, Vec<GroupId>>, Error>
 
 /// The greatest m of any group's code.
 pub fn most_parity(tables: &Tables) -> Result<usize, Error> {
-    Ok(group_ids(tables)?.into_keys().map(Code::m).max().unwrap_or(0))
+    Ok(group_ids(tables)?.into_keys().map(Code::losses).max().unwrap_or(0))
 }
 
 /// Adds groups to [`group_ids`].

@@ -5,6 +5,7 @@
 
 use engine::{Error, Tables};
 use protocol::cluster::{HeartbeatReply, Tombstone, TombstoneCursor};
+use protocol::quorum::is_quorum;
 use protocol::room::Deletions;
 use protocol::{FileId, GroupId, Member};
 
@@ -93,7 +94,7 @@ impl super::Service {
         cursor: TombstoneCursor,
     ) -> Result<bool, NotLeader> {
         let (roster, attendance) = (self.roster()?, self.attendance.lock());
-        let refuses = |member: &&Member| {
+        let refuses = |member: &Member| {
             roster.servers.get(&member.server).is_none_or(|server| server.duty == AdminState::Gone)
                 || attendance
                     .pulses
@@ -101,7 +102,9 @@ impl super::Service {
                     .is_some_and(|it| it.report.enforced_tombstones >= cursor)
         };
         let mut groups = groups.iter().filter_map(|&id| roster.group(id));
-        Ok(groups.all(|group| group.members.iter().filter(refuses).count() > group.code.k()))
+        Ok(groups.all(|group| {
+            is_quorum(group.code, group.code.seats().filter(|&seat| refuses(group.member(seat))).collect())
+        }))
     }
 
     /// Sends the servers their tombstones now, and has them report.

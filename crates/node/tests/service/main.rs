@@ -43,6 +43,7 @@ mod restored_truncates;
 mod restores;
 mod same_size;
 mod site;
+mod spare_seats;
 mod spread;
 mod takeovers;
 mod trash;

@@ -23,8 +23,8 @@ impl Shard<'_, '_> {
     /// The data in a range. It stops early once it has used up `rows`, but always gets beyond the range's start.
     pub(crate) fn data_map(&self, file: FileId, range: Range<u64>, rows: &mut usize) -> Result<DataMap> {
         let (object, mut map) = (object_key(self.shard_id, file), DataMap::hole_until(range.end));
-        // Every witness set lies in the core.
-        if self.code.is_some_and(|code| !code.core().has_seat(self.shard_id.seat)) {
+        // With no spare seats, every witness set lies in the core.
+        if self.code.is_some_and(|code| code.spares() == 0 && !code.core().has_seat(self.shard_id.seat)) {
             return Ok(map);
         }
         for row in self.chunks_near(file, &range) {

@@ -41,7 +41,8 @@ impl Shard<'_, '_> {
         let Some(old) = old else { return Ok(()) };
         self.assert(old.header == new.header, "a record never changes")?;
         self.assert(old.logged.is_none() || old.logged == new.logged, "a mark is never taken back")?;
-        let keeps_bytes = old.blob().is_none() || new.blob().is_some();
+        let is_freed = new.is_marked() && new.header.is_freed_by(self.shard_id.seat);
+        let keeps_bytes = old.blob().is_none() || new.blob().is_some() || is_freed;
         self.assert(
             keeps_bytes || sabotaged(Sabotage::FreeDamaged),
             "a fragment goes only with its record, or for a sound copy",

@@ -80,11 +80,13 @@ impl Shard<'_, '_> {
     /// Acts on an entry of a peer's log. `holders` are known to have its record.
     pub(crate) fn hear(&mut self, news: &LogEntry, holders: Seats, blank: bool) -> Result<()> {
         let (LogEntry::Marked(Header { file, .. })
+        | LogEntry::Placed(Header { file, .. })
         | LogEntry::Unmarked(Header { file, .. }, _)
         | LogEntry::FileEvent(file, _)) = news;
         match news {
             _ if self.is_buried(*file)? => Ok(()),
             LogEntry::Marked(header) => self.mark(header, holders),
+            LogEntry::Placed(header) => self.mark_placed(header),
             LogEntry::Unmarked(header, _) => self.inherit(header, blank),
             LogEntry::FileEvent(file, fact) => self.note(*file, *fact),
         }
@@ -111,14 +113,26 @@ impl Shard<'_, '_> {
                 if holder.is_some_and(|seat| !news.concerns(seat)) {
                     continue;
                 }
-                if matches!(news, LogEntry::Marked(_)) {
-                    common = Some(common.unwrap_or(holders) & holders);
+                match news {
+                    _ if self.leaves_to_another(&news, holders) => {}
+                    LogEntry::Marked(header) if header.is_placed_on(holders) => {
+                        page.push(LogEntry::Placed(header))
+                    }
+                    LogEntry::Marked(_) => {
+                        common = Some(common.unwrap_or(holders) & holders);
+                        page.push(news);
+                    }
+                    _ => page.push(news),
                 }
-                page.push(news);
             }
         }
         let last = rows.next().is_none();
         Ok((page, if last { self.head()? } else { next }, last, common.unwrap_or_default()))
+    }
+
+    /// Whether it is the mark of a placed record, of which another holder tells the seats that lack it.
+    fn leaves_to_another(&self, news: &LogEntry, holders: Seats) -> bool {
+        matches!(news, LogEntry::Marked(header) if header.is_announced_for(self.shard_id.seat, holders))
     }
 
     fn expand(&self, news: News, logged: Cursor) -> Result<LogEntry> {
@@ -265,9 +279,8 @@ impl Shard<'_, '_> {
         self.count(&mut ledger.head.count, true, 1)?;
         self.tables.put(LEDGERS, &self.shard_id, &ledger);
         let is_record = !matches!(news, LogEntry::FileEvent(..));
-        for seat in
-            (0..MAX_SEATS as u8).map(Seat).filter(|&seat| !holders.contains(seat) && news.concerns(seat))
-        {
+        let seats = if self.leaves_to_another(&news, holders) { 0 } else { MAX_SEATS as u8 };
+        for seat in (0..seats).map(Seat).filter(|&seat| !holders.contains(seat) && news.concerns(seat)) {
             self.effects.news_for.insert(seat);
             if is_record {
                 self.effects.records_for.insert(seat);

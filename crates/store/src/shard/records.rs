@@ -1,7 +1,8 @@
 //! The life of a record on one member: stored or inherited, marked, and at last reclaimed or discarded.
 //!
 //! A record is in `UNMARKED` until it is marked, and in the log from then on. A marked record is in
-//! `WANTED` while its fragment is missing. No record is kept for long that marks and cuts cover entirely.
+//! `WANTED` while its fragment is missing, unless it is [excused](protocol::placing).
+//! No record is kept for long that marks and cuts cover entirely.
 //!
 //! Apart from [`Shard::is_deep`], no step looks at more than `scan_limit` records, whatever is piled on a chunk.
 //! A scan that stops short errs on the safe side: it takes a record for uncovered, takes the chunk's highest version for one that overlaps, and leaves the
@@ -157,8 +158,7 @@ impl Shard<'_, '_> {
     pub(crate) fn hides_unhealed_wide_record(&self, header: &Header) -> Result<bool> {
         let (summary, mut budget) = (self.summary_for(header)?, self.tuning.scan_limit);
         let chunk = RecordKey::of(self.shard_id, header).chunk;
-        let is_unhealed =
-            |it: &Entry| it.header.epoch < self.epoch && !(it.is_marked() && it.fragment.is_some());
+        let is_unhealed = |it: &Entry| it.header.epoch < self.epoch && (!it.is_marked() || it.is_wanted());
         let scan = self.overlapping(chunk, &summary, header.range(), usize::MAX, &mut budget)?;
         Ok(scan.entries.iter().any(|it| !header.may_cover(&it.header) && is_unhealed(it)))
     }
@@ -242,7 +242,8 @@ impl Shard<'_, '_> {
         if_unknown: Arrival,
     ) -> Result<()> {
         let is_offer = matches!(fragment, Supply::Offered(_));
-        if known.as_ref().is_some_and(|known| known.is_held() && (is_offer || !known.is_tentative())) {
+        let is_freed = |known: &Entry| known.is_marked() && header.is_freed_by(self.shard_id.seat);
+        if known.as_ref().is_some_and(|it| it.is_held() && (is_offer || !it.is_tentative()) || is_freed(it)) {
             return Ok(());
         }
         self.sweep_under(header)?;
@@ -306,10 +307,18 @@ impl Shard<'_, '_> {
 
     /// Stores the fragment of a marked record, if it is still wanted.
     pub(crate) fn restore(&mut self, header: &Header, fragment: Bytes) -> Result<bool> {
-        let wanted = self.entry(header)?.filter(|entry| entry.is_marked() && entry.fragment.is_none());
+        let wanted = self.entry(header)?.filter(Entry::is_wanted);
         let Some(known) = wanted else { return Ok(false) };
         let entry = known.with_fragment(self.tables.append_blob(fragment)?);
         self.replace(Some(&known), Some(&entry)).map(|()| true)
+    }
+
+    /// Stops wanting the fragment of a marked record, which other seats make up for. A damaged one is healed regardless, since
+    /// nothing else would free it.
+    pub(crate) fn excuse(&mut self, header: &Header) -> Result<bool> {
+        let wanted = self.entry(header)?.filter(|entry| entry.is_wanted() && entry.damaged.is_none());
+        let Some(known) = wanted else { return Ok(false) };
+        self.set_lack(&known, MissingReason::Excused).map(|()| true)
     }
 
     /// Remembers an unmarked record that a peer reported during a join.
@@ -341,6 +350,19 @@ impl Shard<'_, '_> {
 
     /// Notes that a record is complete, and reclaims what it finishes covering.
     pub(crate) fn mark(&mut self, header: &Header, holders: Seats) -> Result<()> {
+        self.mark_as(header, holders, false)
+    }
+
+    /// The same for a record that is [placed](protocol::placing) on other seats. The holder that has said so tells the others too.
+    pub(super) fn mark_placed(&mut self, header: &Header) -> Result<()> {
+        self.mark_as(
+            header,
+            Seats::all(header.stripe.code),
+            header.is_counted() && header.epoch == self.epoch,
+        )
+    }
+
+    fn mark_as(&mut self, header: &Header, holders: Seats, is_excused: bool) -> Result<()> {
         let known = self.entry(header)?;
         // A mark can outlive its file, whose records are freed only once.
         if known.as_ref().is_some_and(Entry::is_marked)
@@ -367,6 +389,12 @@ impl Shard<'_, '_> {
             entry = entry.with_fragment(staged.fragment);
         }
         let mut entry = self.take_from_earlier(entry)?;
+        let is_freed = header.is_freed_by(self.shard_id.seat);
+        if is_freed || is_excused && entry.blob().is_none() {
+            tracing::debug!(rare = "excused from a record", ?header);
+            self.free_if_new(known.as_ref(), &entry);
+            entry = Entry { fragment: None, damaged: None, lack: MissingReason::Excused, ..entry };
+        }
         // In another epoch, a seat that acknowledged it may have another disk.
         let holders = if header.epoch == self.epoch { holders } else { Seats::default() };
         // This member may have reclaimed the record already. If it told its peers again, and they had reclaimed it too,
@@ -375,7 +403,7 @@ impl Shard<'_, '_> {
         let holders = if may_be_echo { header.stripe.code.seats().collect() } else { holders };
         entry.logged = Some(self.log(LogEntry::Marked(header.clone()), holders)?);
         self.replace(known.as_ref(), Some(&entry))?;
-        self.inherit_damage(taken)?;
+        self.inherit_damage(taken.filter(|_| !is_freed))?;
         let mut is_unsure = around.is_partial;
         for lower in around
             .overlapping
@@ -393,6 +421,13 @@ impl Shard<'_, '_> {
             self.reclaim_later(header);
         }
         self.sweep_under(header)
+    }
+
+    /// Frees bytes that were taken from elsewhere for an entry that will not keep them. [`Self::replace`] frees the `known` ones.
+    fn free_if_new(&mut self, known: Option<&Entry>, entry: &Entry) {
+        if let Some(blob) = entry.blob().filter(|&blob| known.and_then(Entry::blob) != Some(blob)) {
+            self.tables.free_blob(blob);
+        }
     }
 
     /// Drops a record that the settler found absent. Its fragment is staged again, because a member that
@@ -590,7 +625,7 @@ impl Shard<'_, '_> {
             Some(false) => self.tables.delete(UNMARKED, &key),
             None => {}
         }
-        if let Some(wanted) = change(|entry| entry.is_marked() && entry.fragment.is_none()) {
+        if let Some(wanted) = change(Entry::is_wanted) {
             self.set_wanted(key, header, wanted)?;
         }
         if let Some(damaged) = change(|entry| entry.damaged.is_some()) {

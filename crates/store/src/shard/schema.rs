@@ -31,7 +31,7 @@ pub(super) const CHUNKS: Table<ChunkKey, Summary> = Table::new(7);
 pub(super) const RECORDS: Table<RecordKey, Entry> = Table::new(8);
 
 pub(super) const UNMARKED: Table<RecordKey, Unmarked> = Table::new(9);
-/// Marked records whose fragment is missing, by the queue in which they wait to be healed.
+/// Marked records whose fragment is [wanted](Entry::is_wanted), by the queue in which they wait to be healed.
 pub(super) const WANTED: Table<(ShardId, HealQueue, RecordKey), ()> = Table::new(10);
 /// Chunks to compact, and whether each has been left alone since the compactor last looked.
 pub(super) const UNTIDY: Table<ChunkKey, bool> = Table::new(11);
@@ -352,11 +352,18 @@ pub(crate) enum MissingReason {
     Tentative,
     TentativeOnceBlank,
     EntrustedTentative,
+    /// The record is marked, and other seats have all the fragments that it needs: see [`protocol::placing`].
+    Excused,
 }
 
 impl Entry {
     pub(crate) fn is_marked(&self) -> bool {
         self.logged.is_some()
+    }
+
+    /// Whether it waits to be healed.
+    pub(crate) fn is_wanted(&self) -> bool {
+        self.is_marked() && self.fragment.is_none() && self.lack != MissingReason::Excused
     }
 
     /// The bytes that it has on disk, sound or damaged.

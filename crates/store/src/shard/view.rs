@@ -190,6 +190,7 @@ impl Shard<'_, '_> {
                 Holding::Inherited(MemberState::Waiting)
             }
             MissingReason::EntrustedTentative => Holding::EntrustedTentative,
+            MissingReason::Excused => Holding::Excused,
             MissingReason::Inherited => Holding::Inherited(MemberState::Joining),
             // One source cannot keep a record undecided for good, unless it is a compaction, which needs all n.
             MissingReason::Entrusted if !entry.header.is_compaction() => {

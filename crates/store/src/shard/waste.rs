@@ -69,14 +69,18 @@ pub(crate) fn bloat(
         let in_group = cost.bytes - cost.needed();
         Bloat {
             in_group,
-            here: in_group / cost.code.n() as u64,
+            here: in_group / cost.code.filled() as u64,
             is_compactor: cost.is_compacted_by(shard_id),
         }
     }))
 }
 
 fn room_for(stripe: &Stripe) -> u64 {
-    let each = stripe.code.seats().map(|seat| stripe.sealed_len(seat) as u64 + INDEX_BYTES);
+    let each = stripe
+        .code
+        .seats()
+        .take(stripe.code.filled())
+        .map(|seat| stripe.sealed_len(seat) as u64 + INDEX_BYTES);
     if stripe.range.is_empty() { 0 } else { each.sum() }
 }
 

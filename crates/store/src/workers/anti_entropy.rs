@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::{join, join_all};
 use protocol::cluster::TombstoneCursor;
-use protocol::quorum::{MemberState, Tally, awaits_acceptance, fence_quorum};
+use protocol::quorum::{MemberState, Tally, awaits_acceptance, lifts_fence};
 use protocol::store::{Answer, Cursor, Follow, Learn, LogEntry, Page, Refusal, Start};
 use protocol::{Sabotage, Seat, Seats, sabotaged};
 use tokio::task::yield_now;
@@ -205,7 +205,7 @@ impl Member {
     }
 
     fn try_unfence(&mut self, shard: &mut Shard) {
-        if self.fenced && self.term.unfenced.len() >= fence_quorum(self.group.code) {
+        if self.fenced && lifts_fence(self.group.code, self.term.unfenced) {
             tracing::debug!(rare = "fence lifted", group = %self.group.id);
             self.fenced = false;
             self.earlier_leases_end =

@@ -13,6 +13,7 @@ use bytes::Bytes;
 use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
+use layout::Code;
 use protocol::cluster::NewEpoch;
 use protocol::quorum::{
     Evidence, MemberState, Tally, Verdict, floor_stops_compactions, is_stranded, may_confirm,
@@ -423,7 +424,7 @@ pub(super) async fn count_holders(context: &ShardContext, headers: Vec<Header>) 
     let findings = headers
         .into_iter()
         .enumerate()
-        .map(|(nth, header)| judge(header, nth, &answers, vacant, has_formers));
+        .map(|(nth, header)| judge(context.group.code, header, nth, &answers, vacant, has_formers));
     let (complete, open): (Vec<_>, Vec<_>) = findings.partition(|it| it.verdict == Some(Verdict::Complete));
     share_marks(context, &complete);
     for Finding { header, evidence, .. } in complete {
@@ -479,6 +480,7 @@ pub(super) async fn poll(context: &ShardContext, headers: &[Header]) -> BTreeMap
 
 /// A vacant seat counts as the blank member that would fill it, so that a removal ends a doubt even with no spare.
 pub(super) fn judge(
+    group_code: Code,
     header: Header,
     nth: usize,
     answers: &BTreeMap<Seat, Polled>,
@@ -518,7 +520,7 @@ pub(super) fn judge(
         verdict => verdict,
     };
     let witnesses: Tally = heard.iter().copied().collect();
-    let may_fill = !is_settled && witnesses.has_witness_set(code);
+    let may_fill = !is_settled && witnesses.has_witness_set(group_code);
     let is_from_caught_up = heard.iter().all(|&(_, standing)| standing == MemberState::CaughtUp);
     let is_full = |(&seat, polled): (&Seat, &Polled)| {
         code.has_seat(seat)
@@ -640,7 +642,7 @@ mod tests {
         };
         let answers = [(Some(Holding::Fragment), false)].into_iter().chain(others).map(polled);
         let answers = header.stripe.code.seats().zip(answers).collect();
-        judge(header, 0, &answers, Seats::default(), true).verdict
+        judge(header.stripe.code, header, 0, &answers, Seats::default(), true).verdict
     }
 
     const WAITING: Option<Holding> = Some(Holding::Inherited(MemberState::Waiting));
@@ -682,6 +684,7 @@ mod tests {
         let answers =
             header.stripe.code.seats().map(|seat| (seat, polled(lackers.get(seat.index()).copied())));
         judge(
+            header.stripe.code,
             header.clone(),
             0,
             &answers.collect(),

@@ -6,6 +6,8 @@
 //! What is least protected goes first. The records that one more loss would destroy have passes of their own.
 //! Those are *rescues*, and every server that they touch holds all other healing back for them.
 //! Within a pass, users take turns, and each one's newest files go first.
+//!
+//! With spare seats, a member first counts a record's holders, and may find that it [need not heal](protocol::placing) it.
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
@@ -18,11 +20,12 @@ use futures::future::join_all;
 use futures::{StreamExt, stream};
 use link::RpcError;
 use parking_lot::Mutex;
+use protocol::placing::{Duty, duty};
 use protocol::quorum::MemberState;
 use protocol::store::{
-    Fetch, Learn, MAX_RUN, MAX_RUN_BLOCKS, Priority, Rebuild, RebuildRun, Vote, split_run,
+    Fetch, Learn, MAX_RUN, MAX_RUN_BLOCKS, Polled, Priority, Rebuild, RebuildRun, Vote, split_run,
 };
-use protocol::{Header, Seat};
+use protocol::{Header, Holding, Seat, Seats};
 use tokio::sync::Semaphore;
 use tokio::task::yield_now;
 use tokio::time::{Instant, sleep, timeout};
@@ -163,15 +166,47 @@ async fn triage(context: &ShardContext, headers: Vec<Header>, pass: &Pass<'_>) -
         };
         let holders = code.seats().filter(|&seat| holds(seat)).count();
         let fragments = holders + usize::from(pass.former_answers.load(Relaxed));
-        Rebuild {
+        let is_rescue = fragments == code.k();
+        (!header.is_counted() || is_due(context, &header, nth, &answers, is_rescue)).then(|| Rebuild {
             group: context.group.id,
             header,
             seat: context.seat,
             passed_over: code.seats().filter(|&seat| holders >= code.k() && !holds(seat)).collect(),
-            priority: if fragments == code.k() { Priority::Rescue } else { Priority::Background },
-        }
+            priority: if is_rescue { Priority::Rescue } else { Priority::Background },
+        })
     };
-    headers.into_iter().enumerate().map(order).collect()
+    headers.into_iter().enumerate().filter_map(order).collect()
+}
+
+/// Whether it falls to this member to heal a record that any seat could. If the record lacks nothing, the member is excused.
+///
+/// Only those that have answered count. So a free seat makes up for a holder that is down, with no new epoch.
+fn is_due(
+    context: &ShardContext,
+    header: &Header,
+    nth: usize,
+    answers: &BTreeMap<Seat, Polled>,
+    is_rescue: bool,
+) -> bool {
+    let (mut holders, mut candidates) = (Seats::default(), Seats::default());
+    for (&seat, polled) in answers {
+        match polled.votes[nth] {
+            Vote::Knows { holding, .. } if holding.is_held() => holders.insert(seat),
+            Vote::Unsure { held: Some(_) } => holders.insert(seat),
+            Vote::Knows { holding: Holding::Excused, .. } | Vote::Covered => {}
+            // One that has yet to hear of the mark will want the fragment then.
+            _ if polled.room >= header.stripe.sealed_len(seat) as u64 => candidates.insert(seat),
+            _ => {}
+        }
+    }
+    match duty(header, context.seat, holders, candidates) {
+        Duty::Heal => true,
+        Duty::Wait => is_rescue,
+        Duty::Excused => {
+            tracing::debug!(rare = "excused by counting", group = %context.group.id, ?header);
+            context.step(|_, shard| shard.excuse(header)) == Ok(false)
+        }
+    }
 }
 
 async fn heal(context: &ShardContext, mut run: Vec<Rebuild>, pass: &Pass<'_>) -> Option<()> {
@@ -184,7 +219,7 @@ async fn heal(context: &ShardContext, mut run: Vec<Rebuild>, pass: &Pass<'_>) ->
     server.pace.admit(pass.priority, bytes).await;
     run.retain(|it| {
         let entry = context.step(|_, shard| shard.entry(&it.header));
-        entry.is_ok_and(|entry| entry.is_some_and(|it| it.fragment.is_none()))
+        entry.is_ok_and(|entry| entry.is_some_and(|it| it.is_wanted()))
     });
     let copies = join_all(run.iter().map(|rebuild| copy(context, rebuild, pass)));
     let copies = match pass.former_answers.load(Relaxed) {

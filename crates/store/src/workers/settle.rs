@@ -10,7 +10,7 @@ use bytes::Bytes;
 use futures::future::join_all;
 use futures::{StreamExt, stream};
 use protocol::cluster::ListSettled;
-use protocol::quorum::{Verdict, may_confirm, takes_offers};
+use protocol::quorum::{Verdict, has_core_majority, may_confirm, takes_offers};
 use protocol::store::{Answer, Discard, Fill, FillStep, Poll, Priority, Rebuild, Refusal, Settle};
 use protocol::{At, Epoch, FileEvent, FileId, Header, Sabotage, Seat, Seats, Version, sabotaged};
 use tokio::time::{Duration, timeout};
@@ -291,9 +291,15 @@ async fn fill_in(context: &ShardContext, finding: &Finding, heard: Seats) {
             return;
         }
     }
+    // The core's seats come first, since the record is not complete without most of them.
+    let mut holders = finding.evidence.holders;
     for seat in (heard - firm).iter() {
-        let step = if finding.evidence.holders.contains(seat) { FillStep::Confirm } else { FillStep::Store };
-        send_fill(context, finding, heard, seat, step).await;
+        let step = if holders.contains(seat) { FillStep::Confirm } else { FillStep::Store };
+        let is_needless =
+            step == FillStep::Store && header.is_placed_on(holders) && has_core_majority(code, holders);
+        if !is_needless && send_fill(context, finding, heard, seat, step).await {
+            holders.insert(seat);
+        }
     }
 }
 

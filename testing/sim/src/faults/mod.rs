@@ -287,7 +287,7 @@ impl<'a> Faults<'a> {
         let mut servers = self.cluster.with_role(Role::Store);
         servers.sort_by_cached_key(|_| self.dice.word());
         let voters = inspection::status(self.cluster).await.map(|status| status.voters).unwrap_or_default();
-        let parity = self.cluster.plan.codes().into_iter().map(Code::m).min().expect("there is a code");
+        let parity = self.cluster.plan.codes().into_iter().map(Code::losses).min().expect("there is a code");
         let victims = sparing_a_majority(servers, &voters, parity - 1);
         tracing::debug!(rare = "several servers silent");
         let silence = async |victim: &Rc<Daemon>| match self.dice.range(0..3) {
@@ -583,7 +583,8 @@ pub(crate) fn sparing_a_majority(
 /// middle of a compaction.
 pub(crate) async fn lose_several(cluster: &Cluster) -> Result<(), Failure> {
     let (plan, dice, mut servers) = (&cluster.plan, cluster.world.dice(), cluster.with_role(Role::Store));
-    let count = plan.codes().into_iter().map(|code| code.m().min(code.k())).min().expect("there is a code");
+    let count =
+        plan.codes().into_iter().map(|code| code.losses().min(code.k())).min().expect("there is a code");
     if count < 2 || plan.has(Fault::Rot) {
         return Ok(());
     }

@@ -54,6 +54,7 @@ pub(crate) mod serving;
 pub(crate) mod sizes;
 #[cfg(test)]
 pub(crate) mod space;
+pub(crate) mod spare_seats;
 #[cfg(test)]
 mod steady_writers;
 #[cfg(test)]

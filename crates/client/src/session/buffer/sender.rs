@@ -95,7 +95,7 @@ impl Sender {
     /// Returns once the record has a task of its own, so that several are encoded at once.
     async fn send(&self, offset: u64, runs: Vec<Bytes>, user: u32, change: Change) {
         let (code, length) = (self.file.layout().code_at(offset), runs.iter().map(Bytes::len).sum::<usize>());
-        let admission = self.session.buffer_memory.admit_record(user, length * code.n() / code.k());
+        let admission = self.session.buffer_memory.admit_record(user, length * code.filled() / code.k());
         // Without a deadline here, on a dead cluster a file would wait one for each batch of other files' records.
         let permits = timeout(self.session.deadline, admission).await;
         let (authors, change) = (self.buffer.state.lock().authors.clone(), Mutex::new(Some(change)));

@@ -45,13 +45,14 @@ pub fn grow(sites: &[Site], groups: &[Seating], count: usize, width: usize) -> O
     Some(born.map(|group| draft.members(group)).collect())
 }
 
-/// Orders the members of new groups so that each server has its share of their first `core` seats, which take the small writes.
-pub fn spread_cores(groups: &mut [Vec<ServerId>], core: usize) {
+/// Orders the first `among` members of new groups so that each server has its share of their `first` seats. Those are busier than
+/// the rest: a core takes the small writes, and spare seats take only what others cannot.
+pub fn spread_first_seats(groups: &mut [Vec<ServerId>], among: usize, first: usize) {
     let mut credits = BTreeMap::<ServerId, isize>::new();
-    for members in groups.iter_mut().filter(|members| members.len() > core) {
-        members.iter().for_each(|&id| *credits.entry(id).or_default() += core as isize);
+    for members in groups.iter_mut().map(|members| &mut members[..among]).filter(|_| among > first) {
+        members.iter().for_each(|&id| *credits.entry(id).or_default() += first as isize);
         members.sort_by_key(|id| Reverse(credits[id]));
-        members[..core].iter().for_each(|&id| *credits.entry(id).or_default() -= members.len() as isize);
+        members[..first].iter().for_each(|&id| *credits.entry(id).or_default() -= among as isize);
     }
 }
 

@@ -303,7 +303,7 @@ fn servers_share_the_seats_of_the_cores_even_after_losses() {
             cluster.sites.iter().map(seats).max().unwrap()
         };
         let mut lists = Vec::from_iter(cluster.groups.iter().map(|group| group.members.clone()));
-        spread_cores(&mut lists, 9);
+        spread_first_seats(&mut lists, 20, 9);
         cluster.groups.iter_mut().zip(lists).for_each(|(group, list)| group.members = list);
         assert!(most(&cluster) <= 10, "{} seats of {servers} groups", most(&cluster));
         (0..(servers - 20).min(4)).for_each(|site| drop(cluster.lose(site)));

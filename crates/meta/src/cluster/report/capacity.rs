@@ -76,7 +76,7 @@ struct Disk {
 }
 
 fn capacity_of(code: Code, disks: &BTreeMap<ServerId, Disk>, groups: &[Vec<ServerId>]) -> Capacity {
-    let (k, n) = (code.k() as f64, code.n() as f64);
+    let (k, n) = (code.k() as f64, code.filled() as f64);
     let total = k * column_when_full(code, disks);
     let free = total.min(k * column_until_full(code, disks, groups));
     let used: f64 = disks.values().map(|disk| disk.size - disk.free).sum();
@@ -91,7 +91,7 @@ fn column_when_full(code: Code, disks: &BTreeMap<ServerId, Disk>) -> f64 {
     let mut sizes: Vec<f64> = domains.into_values().collect();
     sizes.sort_by(f64::total_cmp);
     let seats_each = code.n().div_ceil(sizes.len().max(1)) as f64;
-    let (mut bytes, mut columns) = (sizes.iter().sum::<f64>(), code.n() as f64);
+    let (mut bytes, mut columns) = (sizes.iter().sum::<f64>(), code.filled() as f64);
     while let Some(size) = sizes.pop_if(|size| columns > seats_each && *size > seats_each * bytes / columns) {
         (bytes, columns) = (bytes - size, columns - seats_each);
     }
@@ -102,14 +102,18 @@ fn column_when_full(code: Code, disks: &BTreeMap<ServerId, Disk>) -> f64 {
 /// count if they are nearly full already, as when another program has filled a disk.
 fn column_until_full(code: Code, disks: &BTreeMap<ServerId, Disk>, groups: &[Vec<ServerId>]) -> f64 {
     let mut seats = BTreeMap::new();
-    groups.iter().flatten().for_each(|server| *seats.entry(server).or_insert(0.0) += 1.0);
+    groups
+        .iter()
+        .flat_map(|members| members.iter().take(code.filled()))
+        .for_each(|server| *seats.entry(server).or_insert(0.0) += 1.0);
     let room_of = |members: &Vec<ServerId>| {
-        let mut rooms = Vec::from_iter(members.iter().filter_map(|server| {
+        let mut rooms = Vec::from_iter(members.iter().take(code.filled()).filter_map(|server| {
             let disk = disks.get(server)?;
             Some((disk.free * groups.len() as f64 / seats[server], disk.free < disk.size * NEARLY_FULL_SHARE))
         }));
         rooms.sort_by(|a, b| a.0.total_cmp(&b.0));
-        let passed_over = rooms.iter().take(code.m() - 1).take_while(|(_, is_nearly_full)| *is_nearly_full);
+        let passed_over =
+            rooms.iter().take(code.losses() - 1).take_while(|(_, is_nearly_full)| *is_nearly_full);
         rooms.get(passed_over.count()).map(|&(room, _)| room)
     };
     groups.iter().filter_map(room_of).reduce(f64::min).unwrap_or(0.0)

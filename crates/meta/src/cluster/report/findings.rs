@@ -234,7 +234,7 @@ fn stranded(survey: &ClusterSnapshot) -> Option<String> {
 fn unhealable(survey: &ClusterSnapshot) -> Option<String> {
     let is_short = |group: &&Group| {
         let lacks_some = |&seat: &_| survey.report(group, seat).is_some_and(|report| report.wanted > 0);
-        group.code.seats().filter(lacks_some).count() > group.code.m()
+        group.code.seats().filter(lacks_some).count() > group.code.losses()
     };
     let (count, all) = (survey.roster.groups.iter().filter(is_short).count(), survey.roster.groups.len());
     (count > 0).then(|| {

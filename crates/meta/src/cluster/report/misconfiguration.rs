@@ -89,8 +89,8 @@ pub fn crowded_groups(survey: &ClusterSnapshot, rebuild: &Rebuild) -> Option<Str
     let (code, most) = (worst.code, crowding(worst));
     let domains = survey.serving().map(|server| &server.domain).collect::<BTreeSet<_>>().len();
     let cost = match most {
-        _ if most > code.m() => "lose data",
-        _ if most == code.m() => "stop writes",
+        _ if most > code.losses() => "lose data",
+        _ if most == code.losses() => "stop writes",
         _ => "leave less redundancy than planned",
     };
     let remedy = if domains < code.n() {

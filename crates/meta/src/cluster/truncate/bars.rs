@@ -137,9 +137,9 @@ impl Service {
                 || group.members.iter().filter_map(|member| Some(&survey.live(member.server)?.report));
             let full = reports().filter(|report| report.space.free == 0).count();
             room.is_cramped |= reports().any(|it| it.space.free < CRAMPED_BYTES.min(it.space.total / 16));
-            room.stops_writes |= full >= group.code.m();
+            room.stops_writes |= full >= group.code.losses();
             room.is_exhausted |=
-                reports().filter(|it| it.space.free == 0 && it.exhausted).count() >= group.code.m();
+                reports().filter(|it| it.space.free == 0 && it.exhausted).count() >= group.code.losses();
         }
         Ok(room)
     }
