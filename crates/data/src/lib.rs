@@ -30,6 +30,7 @@ mod recalls;
 mod rewinds;
 mod room;
 mod round;
+mod seating;
 mod sending;
 mod servers;
 mod settlement;
