@@ -33,4 +33,4 @@ That scene showed the bug in about every second play, because two small servers 
 ## Cost
 
 The taker may be left with fewer seats than it could hold. It tries again each hour, and under each new leader, and the cluster is degraded for some seconds then.
-The seat stays where it is if its former is down, is being drained, has under a twentieth of its disk free, or is one of several.
+The seat stays where it is if its former is down, is being drained, or is one of several. For a former that is full, see [GB1](GB1-seat-stays-between-two-full-servers.md).

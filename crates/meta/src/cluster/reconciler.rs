@@ -73,7 +73,7 @@ impl Reconciler {
     /// What should be proposed now. At most one amendment names each group.
     pub fn decide(&mut self, survey: &ClusterSnapshot) -> Vec<Command> {
         self.blocked.retain(|_, &mut when| survey.now - when <= survey.tuning.short_grace());
-        let overflows = returns::overflows(survey);
+        let overflows = returns::overflows(survey, |server| self.overflowed.contains_key(&server));
         self.overflowed.retain(|_, &mut when| survey.now - when <= OVERFLOW_PAUSE);
         self.overflowed.extend(overflows.iter().map(|&(taker, _)| (taker, survey.now)));
         let mut amendments = BTreeMap::new();

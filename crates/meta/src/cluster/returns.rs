@@ -60,14 +60,21 @@ pub fn forget(tables: &mut Tables, server: ServerId) -> Result<(), Error> {
 
 /// The seats whose owners are back with their shards, and are fit to have them.
 pub fn pending(survey: &ClusterSnapshot) -> Vec<Move> {
-    survey.roster.lost_seats.iter().filter_map(|(&(id, to), &seat)| way_back(survey, id, seat, to)).collect()
+    let ways =
+        survey.roster.lost_seats.iter().filter_map(|(&(id, to), &seat)| way_back(survey, id, seat, to));
+    ways.filter(|step| survey.live(step.to).is_some_and(|it| it.report.space.has_room_to_rebuild(0)))
+        .collect()
 }
 
 /// For each server that has been given more than it can hold: the seat of which it lacks most, if that can go back to its former.
 ///
-/// The service can only guess a seat's size, and the taker learns it as it catches up. A seat goes back only to more room, so it
-/// cannot pass to and fro.
-pub fn overflows(survey: &ClusterSnapshot) -> Vec<(ServerId, Move)> {
+/// The service can only guess a seat's size, and the taker learns it as it catches up. A seat goes back to more room, so it
+/// cannot pass to and fro. But a taker that is full will never finish, while the former needs no room for the fragments that it has
+/// kept. So then the seat goes back to a full former too, unless that one `has_overflowed` itself.
+pub fn overflows(
+    survey: &ClusterSnapshot,
+    has_overflowed: impl Fn(ServerId) -> bool,
+) -> Vec<(ServerId, Move)> {
     let overflow = |taker: ServerId| {
         let report = &survey.live(taker).filter(|pulse| !pulse.report.freeing)?.report;
         let debts = Vec::from_iter(survey.roster.groups_of(taker).filter_map(|group| {
@@ -80,23 +87,25 @@ pub fn overflows(survey: &ClusterSnapshot) -> Vec<(ServerId, Move)> {
         }
         let ways = debts.into_iter().filter_map(|(bytes, group, seat)| {
             let [former] = &group.member(seat).formers[..] else { return None };
-            survey.live(former.server).filter(|it| it.report.space.free > report.space.free)?;
-            Some((bytes, way_back(survey, group.id, seat, former.server)?))
+            let space = survey.live(former.server)?.report.space;
+            let has_more_room = space.free > report.space.free && space.has_room_to_rebuild(0);
+            let is_last_resort = !report.space.has_room_to_rebuild(0) && !has_overflowed(former.server);
+            (has_more_room || is_last_resort)
+                .then_some((bytes, way_back(survey, group.id, seat, former.server)?))
         });
         Some((taker, ways.max_by_key(|&(bytes, _)| bytes)?.1))
     };
     survey.serving().filter_map(|server| overflow(server.id)).collect()
 }
 
-/// The move of a seat to an earlier holder, if that still has its shard and is fit to have it.
+/// The move of a seat to an earlier holder, if that still has its shard and is fit to have it, given room.
 fn way_back(survey: &ClusterSnapshot, id: GroupId, seat: Seat, to: ServerId) -> Option<Move> {
     let roster = &survey.roster;
-    let (space, server) = (survey.live(to)?.report.space, roster.servers.get(&to)?);
+    let server = survey.live(to).and(roster.servers.get(&to))?;
     let index = roster.groups.binary_search_by_key(&id, |group| group.id).ok()?;
     let group = &roster.groups[index];
     let is_sound = server.duty == AdminState::Serve && !survey.is_failing(to) && !survey.is_stand_in(to);
-    let fits =
-        group.seat_of(to).is_none() && !survey.clashes(group, seat, server) && space.has_room_to_rebuild(0);
+    let fits = group.seat_of(to).is_none() && !survey.clashes(group, seat, server);
     (is_sound && fits && survey.has_leftovers(to, group)).then_some(Move { group: index, seat, to })
 }
 
