@@ -136,7 +136,7 @@ impl File {
         };
         code.seats().for_each(|seat| ask(&mut round, seat));
         let (mut vacant, mut end, mut highest) = (Tally::default(), terms.end, Version::default());
-        while !vacant.completes_write(code) {
+        while !vacant.completes_record(code, roster.group.code) {
             if vacant.size() + round.waiting().len() <= code.k() || round.waiting().is_empty() {
                 return Ok(None);
             }

@@ -121,7 +121,7 @@ impl State {
                 (record_at(writer.layout, start..claim.range().end), writer.layout.code_at(start));
             let length = (room.end - room.start) as usize;
             // The bytes are dropped once they are encoded, and the fragments are kept until the record has landed.
-            let encoded = length / code.k() * (code.k() + code.m());
+            let encoded = length / code.k() * code.filled();
             let charge = writer.memory.try_charge(writer.user, encoded)?;
             start = room.end;
             records.push_back(Record {
