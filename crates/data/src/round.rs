@@ -1,7 +1,10 @@
 //! One exchange with the members of a group, all in one epoch.
 //!
 //! A round never gives up by itself. It ticks, so that its owner can ask others or ask again, and it ends
-//! when it hears of a later epoch. While it is stuck it looks for one.
+//! when it hears of a later epoch. While it is stuck it looks for one, by probing the members.
+//!
+//! Under overload all of a process's rounds are stuck, and a probe from each to each member would add to the load. So the
+//! rounds take turns: a server has one probe at a time from this process, and then a rest. What one round learns, all see.
 
 use std::pin::Pin;
 use std::sync::Arc;
@@ -25,6 +28,8 @@ use link::peer::{Reply, RpcError};
 const LONGEST_PAUSE: Duration = Duration::from_millis(500);
 /// After this long, a round asks at each tick whether the group has moved on.
 const STUCK: Duration = Duration::from_secs(1);
+/// How long a server is left alone after a probe that brought no news.
+const PROBE_REST: Duration = Duration::from_millis(400);
 /// After this long without a read quorum that is in its epoch, it asks the metadata service. A group that has moved on
 /// has fenced off all but fewer than that, and those may never hear of it.
 const DESERTED: Duration = Duration::from_secs(3);
@@ -66,14 +71,10 @@ pub(crate) struct Round<'a, C: Call> {
     waiting: Seats,
     told: Seats,
     probes: Calls<Learn>,
-    probed: Seats,
     proofs: Calls<ProveLease>,
     proving: Seats,
     proven: Seats,
     began: Instant,
-    /// When a read quorum had last said that they are in this epoch, and who has said so since.
-    affirmed: Instant,
-    affirming: Seats,
     /// The members whose first call has ended, and how far into the round the last of those did.
     ended: Seats,
     latest: Option<Duration>,
@@ -95,7 +96,7 @@ impl<'a, C: Call<Request = Request>> Round<'a, C> {
         pause: Duration,
     ) -> Self {
         let (calls, probes, proofs) = Default::default();
-        let (waiting, told, probed, proving, proven) = Default::default();
+        let (waiting, told, proving, proven) = Default::default();
         Self {
             servers,
             roster,
@@ -103,13 +104,10 @@ impl<'a, C: Call<Request = Request>> Round<'a, C> {
             waiting,
             told,
             probes,
-            probed,
             proofs,
             proving,
             proven,
             began,
-            affirmed: began,
-            affirming: Seats::default(),
             ended: Seats::default(),
             latest: None,
             pause,
@@ -149,9 +147,8 @@ impl<'a, C: Call<Request = Request>> Round<'a, C> {
                 biased;
                 Some((seat, reply)) = self.calls.next() => return self.hear(seat, reply),
                 Some((seat, reply)) = self.probes.next() => {
-                    self.probed.remove(seat);
                     match reply {
-                        Ok(_) => self.affirm(seat),
+                        Ok(_) => self.roster.note_affirmed(seat),
                         Err(miss) => self.servers.heed(&miss)?,
                     }
                 }
@@ -193,24 +190,17 @@ impl<'a, C: Call<Request = Request>> Round<'a, C> {
         }
     }
 
-    fn affirm(&mut self, seat: Seat) {
-        self.affirming.insert(seat);
-        if self.affirming.len() >= read_quorum(self.roster.group.code) {
-            (self.affirmed, self.affirming) = (Instant::now(), Seats::default());
-        }
-    }
-
     fn tick(&mut self) -> Result<Event<C::Reply>, Stop> {
         let group = &self.roster.group;
         if self.servers.roster(group.id)?.group.epoch > group.epoch {
             return Err(Stop::Again);
         }
         if self.began.elapsed() >= self.servers.fit_to_deadline(STUCK) {
-            let probed = self.probed;
-            group.code.seats().filter(|&seat| !probed.contains(seat)).for_each(|seat| self.probe(seat));
+            group.code.seats().for_each(|seat| self.probe_in_turn(seat));
         }
         self.pause = (self.pause * 2).min(LONGEST_PAUSE);
-        if self.affirmed.elapsed() >= self.servers.fit_to_deadline(DESERTED) {
+        let affirmed = self.roster.affirmed().map_or(self.began, |at| at.max(self.began));
+        if affirmed.elapsed() >= self.servers.fit_to_deadline(DESERTED) {
             self.servers.consult_directory(group.id);
             // Only a tick notices the answer.
             self.pause = self.pause.min(self.servers.fit_to_deadline(LONGEST_PAUSE));
@@ -238,9 +228,26 @@ impl<'a, C: Call<Request = Request>> Round<'a, C> {
 
     /// Tells a member of our epoch. If it knows a later one, it says so.
     pub(crate) fn probe(&mut self, seat: Seat) {
-        self.probed.insert(seat);
-        let reply = self.roster.peer(seat).call(Learn(self.roster.group.clone()), Bytes::new());
-        self.probes.push(reply.map(move |reply| (seat, reply)).boxed());
+        self.probes.push(self.send_probe(seat).map(move |reply| (seat, reply)).boxed());
+    }
+
+    /// The same, unless another round is probing that server or has just done so.
+    fn probe_in_turn(&mut self, seat: Seat) {
+        let rest = self.servers.fit_to_deadline(PROBE_REST);
+        let Some(turn) = self.roster.peer(seat).probe_turns.try_take(rest) else { return };
+        tracing::debug!(rare = "stuck round probes a server", group = %self.roster.group.id, ?seat);
+        let end_turn = move |reply: Reply<Learn>| {
+            // A refusal is news, such as a later epoch, and other groups' rounds probably have some coming too.
+            if matches!(reply, Err(RpcError::Refused(_))) {
+                turn.end_without_rest();
+            }
+            (seat, reply)
+        };
+        self.probes.push(self.send_probe(seat).map(end_turn).boxed());
+    }
+
+    fn send_probe(&self, seat: Seat) -> impl Future<Output = Reply<Learn>> + Send + use<C> {
+        self.roster.peer(seat).call(Learn(self.roster.group.clone()), Bytes::new())
     }
 }
 

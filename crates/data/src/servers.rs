@@ -1,6 +1,6 @@
 //! The storage servers and groups that this process knows, shared by all its files.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
@@ -17,7 +17,7 @@ use protocol::store::{Learn, Priority, Refusal, Request};
 use protocol::wire::Call;
 use protocol::{FileId, Generation, Group, GroupId, Seat, Seats, ServerId};
 use tokio::sync::watch;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use transport::{Credential, Link, Relays, Service};
 
 use crate::exposure::Exposure;
@@ -40,6 +40,8 @@ const DRAIN: Duration = Duration::from_secs(1);
 /// How long [`Servers::connect_all`] waits.
 const CONNECT_WAIT: Duration = Duration::from_millis(500);
 const CONSULTATION: Duration = Duration::from_secs(5);
+/// The pause between two consultations. Under overload every round of every mount wants one, and the leader gets them all.
+const CONSULTATION_PAUSE: Duration = Duration::from_secs(1);
 /// The shortest deadline that leaves a call the usual times to find that its group has moved on.
 const AMPLE_DEADLINE: Duration = Duration::from_secs(10);
 const GROUPS_PER_FETCH: u32 = 256;
@@ -107,8 +109,8 @@ struct Shared {
     /// How often `rosters` has changed. It rises before the change can be seen.
     epochs_learnt: AtomicU64,
     directory: OnceLock<MetaLink>,
-    /// Held while it is being consulted.
-    consulting: Arc<tokio::sync::Mutex<()>>,
+    /// The groups to ask it about next. `None` unless a task is consulting it.
+    consulting: Mutex<Option<BTreeSet<GroupId>>>,
     /// Held while groups are fetched, so that a burst of opens asks once.
     fetching: tokio::sync::Mutex<()>,
     /// A moving mean, in microseconds.
@@ -128,7 +130,6 @@ struct Shared {
     unfinished: watch::Sender<()>,
     tails: Tails,
     exposure: Exposure,
-    relay_budget: Arc<link::relay_budget::RelayBudget>,
     lull: Lull,
 }
 
@@ -152,6 +153,8 @@ pub(crate) struct GroupConns {
     pub(crate) prefers_wide: AtomicBool,
     /// The members that have said that they are in this epoch, and not fenced.
     entered: Mutex<Seats>,
+    /// When a read quorum had last answered probes in this epoch, and who has answered since. All rounds share it.
+    affirmations: Mutex<(Option<Instant>, Seats)>,
 }
 
 impl GroupConns {
@@ -167,6 +170,19 @@ impl GroupConns {
 
     pub(crate) fn note_entered(&self, seat: Seat) {
         self.entered.lock().insert(seat);
+    }
+
+    /// When a read quorum last said that they are in this epoch.
+    pub(crate) fn affirmed(&self) -> Option<Instant> {
+        self.affirmations.lock().0
+    }
+
+    pub(crate) fn note_affirmed(&self, seat: Seat) {
+        let (affirmed, affirming) = &mut *self.affirmations.lock();
+        affirming.insert(seat);
+        if affirming.len() >= read_quorum(self.group.code) {
+            (*affirmed, *affirming) = (Some(Instant::now()), Seats::default());
+        }
     }
 
     pub(crate) fn peer(&self, seat: Seat) -> &Arc<Peer> {
@@ -211,7 +227,7 @@ impl Servers {
             rosters: RwLock::default(),
             epochs_learnt: AtomicU64::new(0),
             directory: OnceLock::new(),
-            consulting: Arc::default(),
+            consulting: Mutex::default(),
             fetching: Default::default(),
             highest_epoch: AtomicU64::new(0),
             stalls: Stalls::default(),
@@ -225,7 +241,6 @@ impl Servers {
             unfinished: watch::Sender::new(()),
             tails: Tails::default(),
             exposure: Exposure::default(),
-            relay_budget: Arc::default(),
             lull: Lull::default(),
         }))
     }
@@ -311,6 +326,7 @@ impl Servers {
                 members,
                 formers,
                 entered: Mutex::default(),
+                affirmations: Mutex::default(),
             }),
         );
     }
@@ -506,19 +522,34 @@ impl Servers {
         self.0.held_back.lock().insert(user, Instant::now());
     }
 
-    /// Starts to ask the metadata service for a group, unless it is being asked already. A guest cannot, and
+    /// Has the metadata service asked for a group, in one request with the others that are wanted. A guest cannot, and
     /// leaves a note for whoever can ask its mount.
     pub fn consult_directory(&self, group: GroupId) {
         if let Some(cap_cache) = self.cap_cache() {
             return cap_cache.note_deserted(group);
         }
-        let Ok(turn) = self.0.consulting.clone().try_lock_owned() else { return };
-        let servers = self.clone();
-        self.0.host.detach(async move {
-            let (_turn, Some(meta)) = (turn, servers.directory()) else { return };
-            let groups = meta.with_deadline(Some(CONSULTATION)).call(FetchGroups(vec![group])).await;
-            groups.into_iter().flatten().for_each(|group| servers.learn(group));
-        });
+        let Some(meta) = self.directory() else { return };
+        let mut consulting = self.0.consulting.lock();
+        if consulting.is_none() {
+            self.0.host.detach(self.clone().consult(meta.with_deadline(Some(CONSULTATION))));
+        }
+        consulting.get_or_insert_default().insert(group);
+    }
+
+    async fn consult(self, meta: MetaLink) {
+        while let Some(wanted) = self.next_consultation() {
+            let groups = meta.call(FetchGroups(wanted)).await;
+            groups.into_iter().flatten().for_each(|group| self.learn(group));
+            sleep(self.0.host.jittered(self.fit_to_deadline(CONSULTATION_PAUSE))).await;
+        }
+    }
+
+    /// Takes the groups for one request. If none is wanted, this also notes that the consulting task has ended.
+    fn next_consultation(&self) -> Option<Vec<GroupId>> {
+        let mut consulting = self.0.consulting.lock();
+        consulting.take_if(|wanted| wanted.is_empty());
+        let wanted = consulting.as_mut()?;
+        Some(std::iter::from_fn(|| wanted.pop_first()).take(GROUPS_PER_FETCH as usize).collect())
     }
 
     /// Fails `call` if it takes longer than the deadline.
@@ -572,18 +603,13 @@ impl Servers {
         })
     }
 
-    /// The same list for a link's search for a detour, or an empty one if too many links are searching.
-    fn relays(&self) -> Relays {
-        let (addresses, budget) = (self.addresses(), self.0.relay_budget.clone());
-        Arc::new(move || if budget.admit(Instant::now()) { addresses() } else { Vec::new() })
-    }
-
     fn peer(&self, server: ServerId, address: &str) -> Arc<Peer> {
         let (mut peers, name) = (self.0.peers.lock(), (server, address.to_owned()));
         peers.get(&name).and_then(Weak::upgrade).unwrap_or_else(|| {
             let Shared { host, credential, .. } = &*self.0;
-            let link =
-                || Link::with_relays(host, address, Service::Store, credential.clone(), Some(self.relays()));
+            let link = || {
+                Link::with_relays(host, address, Service::Store, credential.clone(), Some(self.addresses()))
+            };
             let peer = Arc::new(Peer::new(
                 server,
                 self.identity().map(Identity::id),

@@ -4,6 +4,7 @@
 //! otherwise tells time only through `tokio::time`, so the simulator can run the same code from a seed.
 
 mod budget;
+mod dial_budget;
 mod disk;
 mod elastic;
 pub mod expendable;
@@ -26,6 +27,7 @@ use futures::future::BoxFuture;
 use tokio::io::{AsyncRead, AsyncWrite};
 
 pub use budget::{Budget, Charge};
+pub use dial_budget::{DialBudget, DialPriority};
 pub use disk::{Access, BLOCK, Disk, DiskFile, Space};
 pub use hypervisor::may_be_frozen;
 pub use runner::start_runner;
@@ -105,7 +107,7 @@ pub trait Listener: Send {
 
 /// A cheap handle on the machine.
 #[derive(Clone)]
-pub struct Host(Arc<dyn Machine>, Option<Arc<OpenDisk>>);
+pub struct Host(Arc<dyn Machine>, Option<Arc<OpenDisk>>, Arc<DialBudget>);
 
 type OpenDisk = dyn Fn(&Path) -> io::Result<Arc<dyn Disk>> + Send + Sync;
 
@@ -116,7 +118,7 @@ tokio::task_local! {
 impl Host {
     /// Wraps a machine.
     pub fn new(machine: Arc<dyn Machine>) -> Self {
-        Self(machine, None)
+        Self(machine, None, Arc::default())
     }
 
     /// This computer, with tasks on the tokio runtime that the caller is in.
@@ -171,7 +173,9 @@ impl Host {
     /// A handle for a series of blocking jobs that allocate much. Allocators keep a heap for each thread, so
     /// such jobs would leave memory behind on every thread that they visited.
     pub fn with_own_thread(&self) -> Self {
-        self.0.with_own_thread().map_or_else(|| self.clone(), |machine| Self(machine, self.1.clone()))
+        self.0
+            .with_own_thread()
+            .map_or_else(|| self.clone(), |machine| Self(machine, self.1.clone(), self.2.clone()))
     }
 
     /// Runs a short job once every `period`, until it breaks. On a real machine it has a thread of its own, so it
@@ -183,7 +187,7 @@ impl Host {
     /// A handle whose tasks cannot hold up this one's, because they run on a thread of their own. That thread ends
     /// with the last clone and the last task. None on a simulated machine, where work takes no time.
     pub fn with_own_runtime(&self, name: &str) -> Option<Self> {
-        self.0.with_own_runtime(name).map(|machine| Self(machine, self.1.clone()))
+        self.0.with_own_runtime(name).map(|machine| Self(machine, self.1.clone(), self.2.clone()))
     }
 
     /// A handle on which `open` answers [`Host::open_disk`]. A node gives one to its parts, so that they reach only the
@@ -192,7 +196,7 @@ impl Host {
         &self,
         open: impl Fn(&Path) -> io::Result<Arc<dyn Disk>> + Send + Sync + 'static,
     ) -> Self {
-        Self(self.0.clone(), Some(Arc::new(open)))
+        Self(self.0.clone(), Some(Arc::new(open)), self.2.clone())
     }
 
     /// The time of day, in nanoseconds since 1970. It may be wrong and may jump.
@@ -225,6 +229,11 @@ impl Host {
     /// Opens a connection to `HOST:PORT`.
     pub async fn connect(&self, address: &str) -> io::Result<Stream> {
         self.0.connect(address).await
+    }
+
+    /// The budget for speculative connections, which all handles that were made from one another share.
+    pub fn dial_budget(&self) -> &DialBudget {
+        &self.2
     }
 
     /// Accepts connections at `HOST:PORT`.

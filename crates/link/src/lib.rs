@@ -11,8 +11,8 @@ mod meta_link;
 mod paced;
 pub mod peer;
 mod per_user;
-pub mod relay_budget;
 pub mod target;
+pub mod turns;
 
 pub use cap_cache::CapCache;
 pub use identity::Identity;

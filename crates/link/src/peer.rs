@@ -21,6 +21,7 @@ use transport::{Link, Message, ReplySink, Ticket};
 use crate::CapCache;
 use crate::health::{Health, Reading, Wait};
 use crate::target::Target;
+use crate::turns::Turns;
 
 /// Marks wait for a write to ride on, until their client has paused for this long...
 const MARK_DELAY: Duration = Duration::from_millis(200);
@@ -80,6 +81,8 @@ pub struct Peer {
     gauge: Mutex<Health>,
     /// Told when a gauged call ends.
     pub call_ended: Notify,
+    /// Spaces out the probes of rounds that are stuck.
+    pub probe_turns: Turns,
     /// Held by the deferred fragment that is next. The others queue for it, oldest first.
     turn: tokio::sync::Mutex<()>,
     /// Bytes of unacknowledged fragments whose writes have returned.
@@ -115,6 +118,7 @@ impl Peer {
             cap_cache,
             gauge: Mutex::new(Health::new(Instant::now())),
             call_ended: Notify::new(),
+            probe_turns: Turns::default(),
             turn: Default::default(),
             trailing: AtomicUsize::new(0),
             cursor: Mutex::default(),

@@ -41,7 +41,10 @@ pub(crate) struct Context {
 pub(crate) enum NoAnswer {
     /// It will never give one: the key or the version is wrong.
     Refused(transport::Error),
-    Silent,
+    /// The call failed, or its reply made no sense.
+    Failed,
+    /// The time limit passed first.
+    Late,
 }
 
 impl Context {
@@ -88,14 +91,14 @@ impl Context {
 
 /// Sends one request, and waits this long for the answer.
 pub(crate) async fn ask(link: &Link, ask: Ask, limit: Duration) -> Result<Answer, NoAnswer> {
-    let silent = |reason: &dyn std::fmt::Display| {
+    let log = |no_answer, reason: &dyn std::fmt::Display| {
         tracing::debug!(address = link.address(), %reason, "a node gave no answer");
-        NoAnswer::Silent
+        no_answer
     };
     match timeout(limit, link.call(Message::new(wire::encode(&ask)))).await {
-        Ok(Ok(reply)) => wire::decode(&reply.head).map_err(|error| silent(&error)),
+        Ok(Ok(reply)) => wire::decode(&reply.head).map_err(|error| log(NoAnswer::Failed, &error)),
         Ok(Err(error)) if error.is_permanent() => Err(NoAnswer::Refused(error)),
-        Ok(Err(error)) => Err(silent(&error)),
-        Err(elapsed) => Err(silent(&elapsed)),
+        Ok(Err(error)) => Err(log(NoAnswer::Failed, &error)),
+        Err(elapsed) => Err(log(NoAnswer::Late, &elapsed)),
     }
 }

@@ -54,6 +54,8 @@ struct State {
 struct Link {
     powered: bool,
     is_firewalled: bool,
+    /// How many connections the machine has tried to open.
+    dials: u64,
     latency: Option<Latency>,
     delay: Duration,
     /// What leaves the machine, and what enters it, if its link has a byte rate.
@@ -69,7 +71,7 @@ impl Network {
         let mut state = self.state.lock();
         let station = Station(state.links.len());
         let (latency, delay, throttles) = (None, Duration::ZERO, None);
-        state.links.push(Link { powered: true, is_firewalled: false, latency, delay, throttles });
+        state.links.push(Link { powered: true, dials: 0, is_firewalled: false, latency, delay, throttles });
         state.names.insert(name.to_owned(), vec![station]);
         station
     }
@@ -117,6 +119,10 @@ impl Network {
 
     pub(crate) fn is_powered(&self, station: Station) -> bool {
         self.state.lock().links[station.0].powered
+    }
+
+    pub(crate) fn dials(&self, station: Station) -> u64 {
+        self.state.lock().links[station.0].dials
     }
 
     pub(crate) fn cut(&self, from: Station, to: Station) {
@@ -202,6 +208,7 @@ impl Network {
     ) -> io::Result<Stream> {
         let name = address.split_once(':').map_or(&*address, |(name, _)| name);
         let from = caller.node.station();
+        self.state.lock().links[from.0].dials += 1;
         let to = self.state.lock().resolve(from, name).ok_or(io::ErrorKind::HostUnreachable)?;
         for path in [(from, to), (to, from)] {
             sleep(self.delay(path.0, path.1)).await;

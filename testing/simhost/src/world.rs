@@ -122,6 +122,11 @@ impl World {
         self.referee.score.lock().wakes.get(&node.station().0).map_or(0, |(_, count)| *count)
     }
 
+    /// How many connections this machine has tried to open, so far.
+    pub fn count_dials(&self, node: &Node) -> u64 {
+        self.network.dials(node.station())
+    }
+
     /// Waits until some machine logs this `rare` event, so that a fault can strike just then.
     pub async fn next_rare(&self, path: &str) -> Option<Node> {
         Some(self.node(&trace::next_rare(path).await?))

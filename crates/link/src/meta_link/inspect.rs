@@ -124,14 +124,14 @@ impl MetaLink {
         let lost = listed.filter(|(id, voter)| addresses.contains(&voter.address) && !found.is_running(*id));
         let lost = Vec::from_iter(BTreeSet::from_iter(lost.map(|(id, _)| *id)));
         let running = found.reports.iter().filter(|(_, report)| report.voter.is_some());
-        let links: Vec<_> = running.map(|(address, _)| self.shared.link(address)).collect();
+        let links: Vec<_> = running.map(|(address, _)| self.shared.one_off_link(address)).collect();
         join_all(links.iter().map(|link| ask(link, Question::GiveUp(lost.clone())))).await;
         Ok(())
     }
 
     /// Copies out the backup file that a node keeps. `None` if the node stops answering.
     pub fn fetch_backup(&self, address: &str) -> impl futures::Stream<Item = Option<Bytes>> + use<> {
-        stream::unfold((self.shared.link(address), 0), async |(link, offset)| {
+        stream::unfold((self.shared.one_off_link(address), 0), async |(link, offset)| {
             let bytes = ask(&link, Question::FetchBackup(offset)).await.ok();
             let length = bytes.as_ref().map(|bytes| bytes.len() as u64);
             (length != Some(0)).then(|| (bytes, (link, offset + length.unwrap_or(0))))
@@ -155,7 +155,7 @@ impl MetaLink {
                 return found;
             }
             let inspect = |address: String| {
-                let link = self.shared.link(&address);
+                let link = self.shared.one_off_link(&address);
                 async move { (address, ask(&link, Question::Inspect).await) }
             };
             let answers = stream::iter(std::mem::take(&mut wave)).map(inspect).buffered(NODES_AT_ONCE);

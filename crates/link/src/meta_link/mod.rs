@@ -4,6 +4,7 @@
 //! own short of the deadline: it waits for as long as the node that has it still leads, and moves as soon as
 //! another does.
 
+mod canvass;
 mod format;
 mod inspect;
 mod neighbours;
@@ -39,8 +40,8 @@ use crate::{Identity, PerUser};
 const DEADLINE: Duration = Duration::from_secs(60);
 /// A leader that says nothing for this long, with a call waiting, is asked whether it still leads.
 const SUSPICION: Duration = Duration::from_millis(800);
-/// The pause before a call is sent for the third time or more.
-const RETRY: Duration = Duration::from_millis(50);
+/// The pause before a call is sent for the third time, and the most that later pauses grow to.
+const RETRY_PAUSES: (Duration, Duration) = (Duration::from_millis(50), Duration::from_millis(400));
 
 /// Why the metadata service gave no reply.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -269,6 +270,11 @@ impl MetaLink {
         (leader.heard.elapsed() < SUSPICION * 4).then(|| leader.address.to_string())
     }
 
+    /// This link's own connection to a voter or to one of the addresses that it was given, for other questions to the same node.
+    pub fn link_to(&self, address: &str) -> Link {
+        self.shared.kept_link(address)
+    }
+
     /// The error for one who has waited for the service in vain.
     pub fn unreachable(&self) -> MetaError {
         MetaError::Unreachable(self.shared.map.lock().trouble.clone())
@@ -306,7 +312,7 @@ impl MetaLink {
             if !pause.is_zero() {
                 sleep(self.shared.host.jittered(pause)).await;
             }
-            pause = RETRY;
+            pause = (pause * 3 / 2).clamp(RETRY_PAUSES.0, RETRY_PAUSES.1);
         }
     }
 

@@ -11,7 +11,7 @@ use tokio::time::Instant;
 use transport::Relays;
 
 /// How long a node's answer shows that there is a route to it. A search asks each node more often than this.
-const ANSWER_LIFE: Duration = Duration::from_secs(2);
+pub(super) const ANSWER_LIFE: Duration = Duration::from_secs(2);
 
 pub(super) struct Neighbours {
     /// Lists the servers that the link's owner has connections to. The first links are made before this is set.
@@ -19,7 +19,14 @@ pub(super) struct Neighbours {
     /// See [`super::MetaLink::peers`].
     pub peers: Mutex<BTreeSet<String>>,
     directory: watch::Receiver<Option<Directory>>,
-    answered: Mutex<BTreeMap<String, Instant>>,
+    answered: Mutex<BTreeMap<String, Answered>>,
+}
+
+/// A node's last answer over a direct connection.
+struct Answered {
+    at: Instant,
+    /// The address at which it said to look.
+    named: Option<String>,
 }
 
 impl Neighbours {
@@ -37,22 +44,30 @@ impl Neighbours {
         all.into_iter().filter(|address| !address.is_empty()).collect()
     }
 
-    pub fn note_probe(&self, address: &str, has_answered: bool) {
+    /// Notes that a node has answered over a direct connection, and which node it has pointed to.
+    pub fn note_answer(&self, address: &str, named: Option<String>) {
         let mut answered = self.answered.lock();
-        answered.retain(|known, at| known != address && at.elapsed() < ANSWER_LIFE);
-        answered.extend(has_answered.then(|| (address.to_owned(), Instant::now())));
+        answered.retain(|_, answer| answer.at.elapsed() < ANSWER_LIFE);
+        answered.insert(address.to_owned(), Answered { at: Instant::now(), named });
+    }
+
+    pub fn note_no_answer(&self, address: &str) {
+        self.answered.lock().remove(address);
     }
 
     /// Whether a node has just answered over a direct connection.
     pub fn is_near(&self, address: &str) -> bool {
-        self.answered.lock().get(address).is_some_and(|at| at.elapsed() < ANSWER_LIFE)
+        self.answered.lock().get(address).is_some_and(|answer| answer.at.elapsed() < ANSWER_LIFE)
     }
 
-    /// Those that have just answered, if any have. A link tries only a few at a time, and a lease could end before it had found
-    /// a sound one by chance.
+    /// The servers that have just answered, and have said that `target` leads. They have a route to both ends.
+    ///
+    /// No other node is worth a relay. So while there is no leader, which is when every process searches, nobody asks for one.
     pub fn relays_to(&self, target: &str) -> Vec<String> {
-        let (near, rest): (Vec<_>, _) =
-            self.all().into_iter().filter(|it| it != target).partition(|it| self.is_near(it));
-        if near.is_empty() { rest } else { near }
+        let vouches =
+            |answer: &Answered| answer.at.elapsed() < ANSWER_LIFE && answer.named.as_deref() == Some(target);
+        let (mut servers, answered) = (self.all(), self.answered.lock());
+        servers.retain(|server| answered.get(server).is_some_and(vouches));
+        servers
     }
 }

@@ -1,27 +1,15 @@
 //! Finding the leader. Only a node's own word that it leads is believed: anything else is a place to look.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
 
-use futures::StreamExt;
-use futures::stream::FuturesUnordered;
-use protocol::meta::{ClusterId, Directory, Question, Verdict};
-use tokio::time::{Instant, sleep, timeout};
+use protocol::meta::{ClusterId, Directory, Verdict};
+use tokio::time::Instant;
 use transport::{Link, Relays, Service};
 
+use super::canvass::Finding;
 use super::{MetaError, Shared};
 
-/// How long the last leader has to answer before the others are asked too.
-const HEAD_START: Duration = Duration::from_millis(200);
-/// The least and the greatest pause before a node is asked again.
-const PAUSES: (Duration, Duration) = (Duration::from_millis(50), Duration::from_millis(400));
-/// How long a node has to answer before it is asked again over a new connection.
-const PATIENCE: Duration = Duration::from_secs(4);
-/// A node that has been silent is also asked with this much. Connecting and asking take three round trips, of up to 3 s each.
-const LONG_PATIENCE: Duration = Duration::from_secs(12);
-/// The most addresses that one search tries at once.
-const MAX_PROBES: usize = 256;
 /// The most addresses that a message reports on.
 const MAX_DESCRIBED: usize = 16;
 
@@ -39,9 +27,10 @@ pub(super) struct Map {
     /// The best directory heard of while the link has none of its own.
     rumour: Option<Directory>,
     pub leader: Option<Leader>,
-    /// The last node that led, once a call to it has failed. Its link is used again, because a link learns from its stalls that
-    /// the route loses large packets.
-    former: Option<Leader>,
+    /// The links to the voters and the seeds, which outlast a search. A slow leader sets off a search in every process
+    /// each second, and new links would cost each voter that many handshakes. A link also learns from its stalls that its
+    /// route loses large packets.
+    links: BTreeMap<String, Link>,
     /// Why there is none, for messages.
     pub trouble: String,
 }
@@ -49,7 +38,7 @@ pub(super) struct Map {
 impl Map {
     pub fn new(seeds: Vec<String>) -> Self {
         let trouble = format!("no answer from {}", seeds.join(", "));
-        Self { seeds, rumour: None, leader: None, former: None, trouble }
+        Self { seeds, rumour: None, leader: None, links: BTreeMap::new(), trouble }
     }
 
     pub fn hear_of(&mut self, directory: Directory) {
@@ -70,28 +59,9 @@ impl Map {
     }
 
     pub fn forget(&mut self, leader: &Leader) {
-        if let Some(former) = self.leader.take_if(|current| current.address == leader.address) {
-            self.former = Some(former);
-        }
+        self.leader.take_if(|current| current.address == leader.address);
     }
 }
-
-/// One node, asked again and again in the course of a search.
-struct Probe {
-    address: String,
-    link: Link,
-    delay: Duration,
-    patience: Duration,
-}
-
-impl Probe {
-    fn new(address: String, link: Link, delay: Duration) -> Self {
-        Self { address, link, delay, patience: PATIENCE }
-    }
-}
-
-/// What a node said when it was last asked.
-pub(super) type Finding = Result<Verdict, Option<transport::Error>>;
 
 impl Shared {
     /// Looks for the leader until it is found, or there can be none. The `patient` wait for a format.
@@ -108,7 +78,9 @@ impl Shared {
         self.canvass(|address, link, findings| {
             if findings.get(address).is_some_and(|finding| matches!(finding, Ok(Verdict::Leading))) {
                 let leader = Leader { address: address.into(), link: link.clone(), heard: Instant::now() };
-                let mut map = self.map.lock();
+                let (places, mut map) = (self.places(), self.map.lock());
+                map.links.retain(|known, link| places.contains(known) && !link.is_relayed());
+                map.links.insert(address.into(), link.clone());
                 map.trouble = format!("the leader, {address}, did not reply in time");
                 return Some(Ok(map.leader.insert(leader).clone()));
             }
@@ -118,67 +90,24 @@ impl Shared {
         .await
     }
 
-    /// Asks every node that is known, or that others name, until `judge` is content with what one has said.
-    /// Each is asked at its own pace, so a silent one holds up nobody.
-    pub(super) async fn canvass<T>(
-        &self,
-        mut judge: impl FnMut(&str, &Link, &BTreeMap<String, Finding>) -> Option<T>,
-    ) -> T {
-        let mut probes = FuturesUnordered::new();
-        let (mut probed, mut silent) = (BTreeSet::new(), BTreeSet::new());
-        let mut findings = BTreeMap::new();
-        let mut delay = Duration::ZERO;
-        if let Some(last) = self.map.lock().leader.clone() {
-            probed.insert(last.address.to_string());
-            probes.push(self.probe(Probe::new(last.address.to_string(), last.link, delay)));
-            delay = HEAD_START;
-        }
-        loop {
-            let leads = findings.values().filter_map(named).chain(self.last_resorts(&findings));
-            for address in self.places().into_iter().chain(leads) {
-                if probed.len() < MAX_PROBES && probed.insert(address.clone()) {
-                    let former = self.map.lock().former.take_if(|it| *it.address == address);
-                    let link = former.map_or_else(|| self.link(&address), |it| it.link);
-                    probes.push(self.probe(Probe::new(address, link, delay)));
-                }
-            }
-            delay = Duration::ZERO;
-            let Some((mut probe, finding)) = probes.next().await else {
-                sleep(PAUSES.1).await;
-                continue;
-            };
-            self.neighbours.note_probe(&probe.address, finding.is_ok() && !probe.link.is_relayed());
-            if matches!(finding, Err(None)) && silent.insert(probe.address.clone()) {
-                let second = Probe::new(probe.address.clone(), self.link(&probe.address), delay);
-                probes.push(self.probe(Probe { patience: LONG_PATIENCE, ..second }));
-            }
-            if finding.is_err() {
-                probe.link = self.link(&probe.address);
-            }
-            findings.insert(probe.address.clone(), finding);
-            if let Some(judgement) = judge(&probe.address, &probe.link, &findings) {
-                return judgement;
-            }
-            probe.delay = (probe.delay * 3 / 2).clamp(PAUSES.0, PAUSES.1);
-            probes.push(self.probe(probe));
-        }
+    /// The link to a node that later searches will ask too.
+    pub(super) fn kept_link(&self, address: &str) -> Link {
+        self.map.lock().links.entry(address.into()).or_insert_with(|| self.new_link(address)).clone()
     }
 
-    async fn probe(&self, probe: Probe) -> (Probe, Finding) {
-        if !probe.delay.is_zero() {
-            sleep(self.host.jittered(probe.delay)).await;
-        }
-        let finding = match timeout(probe.patience, self.ask(&probe.link, Question::Locate)).await {
-            Ok(Ok((verdict, _))) => Ok(verdict),
-            Ok(Err(error)) => Err(Some(error)),
-            Err(_) => Err(None),
-        };
-        (probe, finding)
-    }
-
-    pub(super) fn link(&self, address: &str) -> Link {
+    /// A link that takes a relay only if its node is said to lead.
+    pub(super) fn new_link(&self, address: &str) -> Link {
         let (neighbours, target) = (self.neighbours.clone(), address.to_owned());
-        let relays: Relays = Arc::new(move || neighbours.relays_to(&target));
+        self.link_through(address, Arc::new(move || neighbours.relays_to(&target)))
+    }
+
+    /// A link for an operator's question, which may take any relay.
+    pub(super) fn one_off_link(&self, address: &str) -> Link {
+        let neighbours = self.neighbours.clone();
+        self.link_through(address, Arc::new(move || neighbours.all()))
+    }
+
+    fn link_through(&self, address: &str, relays: Relays) -> Link {
         Link::with_relays(&self.host, address, Service::Meta, self.credential.clone(), Some(relays))
     }
 
@@ -188,18 +117,6 @@ impl Shared {
         let map = self.map.lock();
         let voters = own.iter().chain(&map.rumour).flat_map(|directory| &directory.voters);
         voters.map(|voter| &voter.address).chain(&map.seeds).cloned().collect()
-    }
-
-    /// The storage servers, once no node of this cluster has answered at any other place. The voters may all have
-    /// moved, and any node can say where to. An answer through a relay does not count, because a relay to the leader is still to be found.
-    fn last_resorts(&self, findings: &BTreeMap<String, Finding>) -> Vec<String> {
-        let is_dead_end = |place: &String| {
-            findings.get(place).is_some_and(|finding| {
-                matches!(finding, Ok(Verdict::Blank { .. } | Verdict::Foreign(_)))
-                    || !self.neighbours.is_near(place)
-            })
-        };
-        if self.places().iter().all(is_dead_end) { self.neighbours.all() } else { Vec::new() }
     }
 
     pub(super) fn cluster_heard_of(&self) -> Option<ClusterId> {
@@ -221,14 +138,6 @@ impl Shared {
             Err(Some(error)) if error.is_permanent() => Some(MetaError::Refused(error.to_string())),
             _ => None,
         })
-    }
-}
-
-/// The node that a finding points to.
-fn named(finding: &Finding) -> Option<String> {
-    match finding {
-        Ok(Verdict::Elsewhere { leader: address } | Verdict::Blank { founder: address }) => address.clone(),
-        _ => None,
     }
 }
 

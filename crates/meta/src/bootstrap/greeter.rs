@@ -52,7 +52,8 @@ pub(crate) async fn greet(front: &RpcHandler, seeds: &[String]) -> WrongCluster 
 
 struct Greeter<'a> {
     front: &'a RpcHandler,
-    /// The links that worked last time. Any other is made anew, so that no back-off delays a greeting.
+    /// The links that did not fail last time. Any other is made anew, so that no back-off delays a greeting. A link that
+    /// was only slow is kept, because a new handshake would add to the load of a node that a thousand others greet too.
     links: BTreeMap<String, Link>,
     /// Whether a node of this one's cluster has answered.
     at_home: bool,
@@ -91,6 +92,7 @@ impl Greeter<'_> {
                     self.complained = true;
                     tracing::error!("{error}");
                 }
+                Err(NoAnswer::Late) => _ = self.links.insert(link.address().into(), link),
                 Err(_) => {}
             }
         }

@@ -32,7 +32,7 @@ pub(crate) async fn run(front: &RpcHandler, seeds: &[String]) -> Infallible {
 /// A node that does not answer is asked again in the next round. The search for the leader reports it.
 async fn exchange(front: &RpcHandler, address: &str) {
     let question = Question::Addresses(front.replica.addresses());
-    if let Ok(answer) = front.context.ask(&front.context.link_to(address), question).await
+    if let Ok(answer) = front.context.ask(&front.context.link.link_to(address), question).await
         && let Ok(addresses) = wire::decode(&answer.reply)
     {
         front.replica.learn_addresses(addresses);

@@ -44,6 +44,7 @@ mod restores;
 mod same_size;
 mod site;
 mod spread;
+mod storms;
 mod takeovers;
 mod trash;
 mod truncates;

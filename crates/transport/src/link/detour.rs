@@ -3,19 +3,33 @@
 //! A caller cannot tell a dead node from a dead route by itself. A handshake through a [relay](crate::relay) can: if
 //! that succeeds while the direct way stays silent, the route is at fault.
 
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use host::DialPriority;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::dialer::{Channel, Dialer};
-use crate::relay;
-use crate::silence::TICK;
+use crate::handshake::Refusal;
+use crate::silence::{PATIENCE, TICK};
+use crate::{Service, relay};
 
 /// One round of a search tries a few relays, which may be out of reach too. A round that finds no way takes its whole time.
 const RELAYS_PER_ROUND: usize = 3;
 const ROUND: Duration = TICK.saturating_mul(2);
+/// A round's relays are dialled this far apart, so that one is enough if it works.
+const RELAY_STAGGER: Duration = Duration::from_millis(150);
+
+/// One round of a search, whose first dial has been paid for.
+pub(super) struct Round {
+    relays: Vec<String>,
+    is_first: bool,
+    priority: DialPriority,
+    /// How many dials it has taken from the budget.
+    paid: AtomicU32,
+}
 
 /// A connection that is ready for calls.
 pub(super) enum Route {
@@ -24,11 +38,33 @@ pub(super) enum Route {
 }
 
 impl Dialer {
-    /// A new connection, if some relay shows that the target is alive. It is a direct one if that works and is trusted,
+    /// Waits until the process's [dial budget](host::DialBudget) allows a round of the search, and there is a relay to try.
+    /// It gives up after a while, so that an idle link keeps no timer.
+    pub(super) async fn await_round(&self, is_first: bool) -> Option<Round> {
+        let priority = match (self.service, is_first) {
+            (Service::Meta, _) => DialPriority::Metadata,
+            (_, true) => DialPriority::First,
+            (_, false) => DialPriority::Repeat,
+        };
+        let (began, budget) = (Instant::now(), self.host.dial_budget());
+        while began.elapsed() < TICK * PATIENCE {
+            if budget.try_spend(1, priority) {
+                match self.choose_relays() {
+                    relays if relays.is_empty() => budget.refund(1),
+                    relays => return Some(Round { relays, is_first, priority, paid: AtomicU32::new(1) }),
+                }
+            }
+            sleep(self.host.jittered(TICK)).await;
+        }
+        None
+    }
+
+    /// A new connection, if one of the relays shows that the target is alive. It is a direct one if that works and is trusted,
     /// as when the target has just restarted.
-    pub(super) async fn find_detour(&self, trusts_direct: bool) -> Option<Route> {
+    pub(super) async fn find_detour(&self, round: Round, trusts_direct: bool) -> Option<Route> {
         let began = Instant::now();
-        let tunnel = timeout(ROUND, self.first_tunnel(&self.choose_relays())).await.ok()?;
+        let tunnel = timeout(ROUND, self.first_tunnel(&round)).await.ok()?;
+        self.host.dial_budget().refund(round.paid.into_inner());
         // On a congested link every handshake is slow, and the quickest of several tunnels would often win a fair race.
         if trusts_direct && let Ok(Ok(direct)) = timeout(ROUND + began.elapsed() * 3, self.dial()).await {
             return Some(Route::Direct(direct));
@@ -60,18 +96,32 @@ impl Dialer {
         std::iter::from_fn(draw).take(RELAYS_PER_ROUND).collect()
     }
 
-    /// Never returns if all fail.
-    async fn first_tunnel(&self, relays: &[String]) -> Channel {
-        let mut attempts = FuturesUnordered::new();
-        for relay in relays {
-            attempts.push(async move {
-                self.introduce(relay::open(&self.host, relay, &self.address, &self.credential).await?).await
-            });
-        }
-        while let Some(attempt) = attempts.next().await {
-            match attempt {
-                Ok(tunnel) => return tunnel,
-                Err(refusal) => tracing::trace!(address = self.address, %refusal, "no way through a relay"),
+    /// Never returns if all fail. Most silent targets are dead or overloaded, so a first round takes the word of the first
+    /// relay that it can reach.
+    async fn first_tunnel(&self, round: &Round) -> Channel {
+        let has_reached_a_relay = &AtomicBool::new(false);
+        let attempt = |(nth, relay): (u32, _)| async move {
+            if nth > 0 {
+                sleep(RELAY_STAGGER * nth).await;
+                let is_needless = round.is_first && has_reached_a_relay.load(Relaxed);
+                if is_needless || !self.host.dial_budget().try_spend(1, round.priority) {
+                    return None;
+                }
+                round.paid.fetch_add(1, Relaxed);
+            }
+            let log = |refusal: &Refusal| tracing::trace!(address = self.address, %refusal, "no way through a relay");
+            let stream = relay::open(&self.host, relay, &self.address, &self.credential)
+                .await
+                .inspect_err(log)
+                .ok()?;
+            has_reached_a_relay.store(true, Relaxed);
+            self.introduce(stream).await.inspect_err(log).ok()
+        };
+        let mut attempts =
+            FuturesUnordered::from_iter((0..).zip(round.relays.iter().map(String::as_str)).map(attempt));
+        while let Some(outcome) = attempts.next().await {
+            if let Some(tunnel) = outcome {
+                return tunnel;
             }
         }
         std::future::pending().await

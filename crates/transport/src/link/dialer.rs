@@ -3,11 +3,12 @@
 
 use std::future::poll_fn;
 use std::io;
+use std::pin::pin;
 use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use host::{Host, Stream};
+use host::{DialPriority, Host, Stream};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
@@ -27,6 +28,9 @@ const MOST_DETOUR_PAUSE: Duration = Duration::from_secs(12);
 /// A route that drops only large packets passes every handshake, and stalls at the first fragment. So once two direct
 /// connections have stalled within this time, the link stays on its relay for as long.
 const RELAPSE: Duration = Duration::from_secs(60);
+
+/// A handshake may last this many times the usual patience, while the dial budget allows no new one.
+const HANDSHAKE_PATIENCES_MAX: u32 = 3;
 
 /// An authenticated connection.
 pub(super) type Channel = Box<(Stream, Ciphers)>;
@@ -82,8 +86,11 @@ impl Dialer {
         loop {
             connection.run_until(Connection::is_stalled).await?;
             let detour = async {
+                let mut is_first = true;
                 loop {
-                    if let Some(route) = self.find_detour(!is_recent(last_stall)).await {
+                    let Some(round) = self.await_round(is_first).await else { continue };
+                    is_first = false;
+                    if let Some(route) = self.find_detour(round, !is_recent(last_stall)).await {
                         return route;
                     }
                 }
@@ -111,12 +118,15 @@ impl Dialer {
     async fn find_route(&self, queue: &Mutex<Queue>) -> Route {
         let is_wanted = Notify::new();
         let detour = async {
-            let mut pause = TICK;
+            let (mut pause, mut is_first) = (TICK, true);
             loop {
-                is_wanted.notified().await;
+                if queue.lock().calls.is_empty() {
+                    is_wanted.notified().await;
+                }
                 sleep(pause).await;
-                pause = MOST_DETOUR_PAUSE.min(pause * 3 / 2);
-                if let Some(route) = self.find_detour(true).await {
+                let Some(round) = self.await_round(is_first).await else { continue };
+                (pause, is_first) = (MOST_DETOUR_PAUSE.min(pause * 3 / 2), false);
+                if let Some(route) = self.find_detour(round, true).await {
                     return route;
                 }
             }
@@ -131,7 +141,7 @@ impl Dialer {
         let mut back_off = LEAST_BACK_OFF;
         loop {
             is_wanted.notify_one();
-            let error = match self.dial().await {
+            let error = match self.dial_patiently(queue).await {
                 Ok(direct) => return direct,
                 Err(refusal) => refusal.into_error(&self.address, self.service),
             };
@@ -142,13 +152,32 @@ impl Dialer {
         }
     }
 
+    /// Dials, and keeps a slow handshake going if the dial budget is spent. Many nodes are then silent, probably from overload,
+    /// and a new handshake would only join the end of the same queue. The calls that wait still fail after the usual time.
+    async fn dial_patiently(&self, queue: &Mutex<Queue>) -> Result<Channel, Refusal> {
+        let mut channel = pin!(self.shake_hands(self.connect().await?));
+        for _ in 0..HANDSHAKE_PATIENCES_MAX {
+            match timeout(TICK * PATIENCE, &mut channel).await {
+                Ok(outcome) => return outcome,
+                Err(_) if self.host.dial_budget().try_spend(1, DialPriority::First) => break,
+                Err(_) => {
+                    fail_unsent(queue, &Refusal::Io(no_answer()).into_error(&self.address, self.service))
+                }
+            }
+        }
+        Err(no_answer().into())
+    }
+
     pub(super) async fn dial(&self) -> Result<Channel, Refusal> {
         self.introduce(self.connect().await?).await
     }
 
-    pub(super) async fn introduce(&self, mut stream: Stream) -> Result<Channel, Refusal> {
-        let introduction = handshake::introduce(&self.host, &mut stream, self.service, &self.credential);
-        let ciphers = timeout(TICK * PATIENCE, introduction).await.map_err(|_| no_answer())??;
+    pub(super) async fn introduce(&self, stream: Stream) -> Result<Channel, Refusal> {
+        timeout(TICK * PATIENCE, self.shake_hands(stream)).await.map_err(|_| no_answer())?
+    }
+
+    async fn shake_hands(&self, mut stream: Stream) -> Result<Channel, Refusal> {
+        let ciphers = handshake::introduce(&self.host, &mut stream, self.service, &self.credential).await?;
         Ok(Box::new((stream, ciphers)))
     }
 

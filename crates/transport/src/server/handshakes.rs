@@ -8,7 +8,10 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use futures::FutureExt;
+use host::Stream;
 use parking_lot::Mutex;
+use tokio::io::AsyncReadExt;
 use tokio::sync::oneshot;
 
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
@@ -66,6 +69,14 @@ impl Handshakes {
         table.insert(source.clone(), arrival, sender);
         (Entry { handshakes: self.clone(), source, arrival }, evicted)
     }
+}
+
+/// Whether a caller whose hello has just been read has closed its connection since.
+///
+/// After an overload or a pause, most of a port's backlog is such connections. Answering each would cost a key exchange, while
+/// the live callers behind them gave up in turn. A caller sends nothing until it is answered, so any result of a read means that.
+pub(super) fn has_caller_left(stream: &mut Stream) -> bool {
+    stream.reader.read_u8().now_or_never().is_some()
 }
 
 impl Table {

@@ -228,6 +228,9 @@ impl Port {
 
     async fn greet(&self, stream: &mut Stream, mut entry: Entry) -> Result<(Admitted, Ciphers), Refusal> {
         let hello = Hello::read(&self.host, stream, &self.key).await?;
+        if handshakes::has_caller_left(stream) {
+            return Err(Refusal::Io(io::ErrorKind::ConnectionAborted.into()));
+        }
         entry.identify(hello.claim.as_deref().map(user_of));
         match self.admit(&hello, &stream.peer) {
             Ok(admitted) => Ok((admitted, hello.accept(stream).await?)),
