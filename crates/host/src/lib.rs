@@ -11,6 +11,7 @@ pub mod expendable;
 mod hypervisor;
 mod real;
 mod resolver;
+mod retransmission;
 mod ring;
 mod runner;
 mod stopwatch;

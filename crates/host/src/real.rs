@@ -242,6 +242,7 @@ fn stream(socket: TcpStream, peer: SocketAddr) -> io::Result<Stream> {
     socket.set_nodelay(true)?;
     sockopt::set_socket_keepalive(&socket, true)?;
     sockopt::set_tcp_keepidle(&socket, KEEP_ALIVE)?;
+    crate::retransmission::shorten_timeout(&socket);
     let mut ends = [socket.local_addr()?, peer].map(|end| (end.ip().to_canonical(), end.port()));
     ends.sort();
     let (reader, writer) = socket.into_split();
