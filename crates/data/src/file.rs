@@ -626,7 +626,7 @@ impl File {
     /// Exactly `len` bytes, if read-ahead has them.
     async fn read_prefetched(&self, offset: u64, len: usize) -> Result<Option<Vec<Bytes>>> {
         let Some(reader) = &self.reader else { return Ok(None) };
-        let parts = reader.read(self, offset, len).await;
+        let parts = reader.read(self, offset, len).await.transpose()?;
         if parts.is_some() {
             self.check_layout().await?;
         }

@@ -56,6 +56,7 @@ struct Link {
     is_firewalled: bool,
     /// How many connections the machine has tried to open.
     dials: u64,
+    bytes_received: u64,
     latency: Option<Latency>,
     delay: Duration,
     /// What leaves the machine, and what enters it, if its link has a byte rate.
@@ -71,7 +72,7 @@ impl Network {
         let mut state = self.state.lock();
         let station = Station(state.links.len());
         let (latency, delay, throttles) = (None, Duration::ZERO, None);
-        state.links.push(Link { powered: true, dials: 0, is_firewalled: false, latency, delay, throttles });
+        state.links.push(Link { powered: true, dials: 0, bytes_received: 0, is_firewalled: false, latency, delay, throttles });
         state.names.insert(name.to_owned(), vec![station]);
         station
     }
@@ -123,6 +124,14 @@ impl Network {
 
     pub(crate) fn dials(&self, station: Station) -> u64 {
         self.state.lock().links[station.0].dials
+    }
+
+    pub(crate) fn bytes_received(&self, station: Station) -> u64 {
+        self.state.lock().links[station.0].bytes_received
+    }
+
+    pub(crate) fn note_received(&self, station: Station, bytes: usize) {
+        self.state.lock().links[station.0].bytes_received += bytes as u64;
     }
 
     pub(crate) fn cut(&self, from: Station, to: Station) {

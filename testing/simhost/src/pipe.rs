@@ -137,6 +137,7 @@ impl AsyncRead for Reader {
             pipe.segments.pop_front();
         }
         pipe.len -= taken;
+        wire.network().note_received(wire.station(1 - *sender), taken);
         pipe.writer.take().into_iter().for_each(Waker::wake);
         Poll::Ready(Ok(()))
     }

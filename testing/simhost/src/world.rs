@@ -127,6 +127,11 @@ impl World {
         self.network.dials(node.station())
     }
 
+    /// How many bytes this machine's programs have read from the network, so far.
+    pub fn count_bytes_received(&self, node: &Node) -> u64 {
+        self.network.bytes_received(node.station())
+    }
+
     /// Waits until some machine logs this `rare` event, so that a fault can strike just then.
     pub async fn next_rare(&self, path: &str) -> Option<Node> {
         Some(self.node(&trace::next_rare(path).await?))

@@ -3,7 +3,8 @@
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -50,6 +51,9 @@ struct Block {
     /// Its group's. `None` if this machine's own clock is enough.
     timekeeper: Option<Arc<Timekeeper>>,
     watch: Arc<Watch>,
+    /// The first descriptor that waited for it, and whether another has too.
+    first_waiter: OnceLock<u64>,
+    is_hot: AtomicBool,
     _charge: Charge,
 }
 
@@ -187,6 +191,8 @@ impl Blocks {
             fetched: fetch.shared(),
             timekeeper,
             watch,
+            first_waiter: OnceLock::new(),
+            is_hot: false.into(),
             _charge: charge,
         });
         self.parts.insert(start, Part { range, block, unread: length as u64 });
@@ -212,6 +218,18 @@ impl Part {
 
     pub(super) fn is_band(&self) -> bool {
         self.block.is_band
+    }
+
+    /// Notes that a descriptor is about to take its bytes.
+    pub(super) fn note_waiter(&self, descriptor: u64) {
+        if !self.is_band() && *self.block.first_waiter.get_or_init(|| descriptor) != descriptor {
+            self.block.is_hot.store(true, Relaxed);
+        }
+    }
+
+    /// Whether several descriptors have wanted its block, as when every rank reads one input file.
+    pub(super) fn is_hot(&self) -> bool {
+        self.block.is_hot.load(Relaxed)
     }
 
     pub(super) fn end(&self) -> u64 {
@@ -254,8 +272,10 @@ pub(super) async fn bytes(parts: &[Part], read: &Range<u64>) -> Result<Vec<Bytes
 async fn await_bytes(parts: &[Part], read: &Range<u64>) -> Result<Vec<Bytes>, Miss> {
     let keepers = || parts.iter().flat_map(|part| &part.block.timekeeper);
     let asked = BTreeMap::from_iter(keepers().map(|it| (it.group(), it)));
-    let now = join_all(asked.into_iter().map(|(group, it)| it.now().map(move |now| Some((group, now?)))));
-    let (now, fetched) = join(now, join_all(parts.iter().map(|part| part.block.fetched.clone()))).await;
+    let fetches = || join_all(parts.iter().map(|part| part.block.fetched.clone()));
+    let now =
+        join_all(asked.into_iter().map(|(group, it)| it.now(fetches()).map(move |now| Some((group, now?)))));
+    let (now, fetched) = join(now, fetches()).await;
     let now = now.into_iter().collect::<Option<BTreeMap<_, _>>>().ok_or(Miss::Untimed)?;
     let share = |(part, fetched): (&Part, Option<Fetched>)| {
         let fetched = fetched.ok_or(Miss::Unfetched)?;

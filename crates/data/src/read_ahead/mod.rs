@@ -7,10 +7,14 @@
 //! `runs` finds the patterns, `bands` joins those of neighbouring ranks, and `blocks` holds the bytes. `memory` bounds the
 //! blocks of all files together, and `buffers` recycles the large ones. A `timekeeper` counts the term for a machine whose
 //! own clocks may stop.
+//!
+//! When a node's ranks all read one *hot* file, they wait for the same blocks, and so move in step. If a block fails them,
+//! they share one of the `joint_reads` instead. See `journal/hot-files.md`.
 
 mod bands;
 mod blocks;
 mod buffers;
+mod joint_reads;
 mod memory;
 mod runs;
 mod timekeeper;
@@ -31,14 +35,17 @@ use tokio::time::sleep;
 
 use self::bands::Neighbours;
 use self::blocks::{Blocks, Miss, Part};
+use self::joint_reads::JointReads;
 pub(crate) use self::memory::Memory;
 use self::runs::{Run, Runs};
-use crate::{Cache, Cause, File};
+use crate::{Cache, Cause, File, Result};
 
 /// A larger call is spread over many servers as it is, and is read ahead for only if its window has room for a whole one.
 const CALL_MAX: u64 = 4 << 20;
 /// A reader of small calls moves its window on at least once in this many bytes.
 const FETCH_STEP: u64 = 256 << 10;
+/// Ranks that have waited this long for a block would reach the next one too late in its lease, if it were fetched ahead.
+const SLOW_WAIT: Duration = READER_TERM.checked_div(4).expect("the divisor is not zero");
 /// How often the blocks and windows that are out of use are given back.
 const TIDY_INTERVAL: Duration = Duration::from_millis(400);
 
@@ -53,8 +60,12 @@ struct State {
     blocks: Blocks,
     /// This client's writes that are under way. No server recalls anything for those, so their bytes are not fetched.
     writes: BTreeMap<u64, Range<u64>>,
-    /// The source of ids for descriptors and writes.
+    /// The source of ids for descriptors and writes. It also orders reads and joint reads.
     counter: u64,
+    descriptors: usize,
+    /// Where the last read ended, if several descriptors had to wait long for it. They will all want the bytes there next.
+    slow_front: Option<u64>,
+    joint_reads: JointReads,
     /// It runs while there are windows or blocks.
     tidying: Option<Task>,
 }
@@ -87,6 +98,7 @@ impl ReadAhead {
     pub(crate) fn new_reader(self: &Arc<Self>) -> Reader {
         let mut state = self.0.lock();
         state.counter += 1;
+        state.descriptors += 1;
         Reader { read_ahead: self.clone(), id: state.counter }
     }
 
@@ -127,6 +139,16 @@ impl State {
         self.runs.values().flat_map(Runs::iter)
     }
 
+    /// Whether other descriptors will probably want the bytes that this one reads. Ranks that read the same bytes are followed by
+    /// more, and ranks that have opened a file together all begin at its start. A small read there is not worth a lease.
+    fn is_likely_hot(&self, read: &Range<u64>, descriptor: u64, now: Duration) -> bool {
+        let (offset, is_large) = (read.start, read.end - read.start >= FETCH_STEP);
+        let mut others =
+            self.runs.iter().filter(|(id, _)| **id != descriptor).flat_map(|(_, runs)| runs.iter());
+        self.descriptors > 1 && (offset == 0 && is_large || self.slow_front == Some(offset))
+            || others.any(|run| run.has_read(offset) && now < run.last_time + READER_TERM)
+    }
+
     fn is_being_written(&self, range: &Range<u64>) -> bool {
         self.writes.values().any(|write| write.start < range.end && range.start < write.end)
     }
@@ -156,12 +178,22 @@ impl Reader {
     }
 
     /// Takes note of a read, and answers it if its bytes were fetched ahead. Otherwise the caller must read them.
-    pub(crate) async fn read(&self, file: &File, offset: u64, len: usize) -> Option<Vec<Bytes>> {
+    pub(crate) async fn read(&self, file: &File, offset: u64, len: usize) -> Option<Result<Vec<Bytes>>> {
         let read = offset..offset.checked_add(len as u64)?;
         let parts = self.advance(file, &read)?;
+        let (began, counter_then) = (file.servers().host().uptime(), self.read_ahead.0.lock().counter);
+        parts.iter().for_each(|part| part.note_waiter(self.id));
         let bytes = blocks::bytes(&parts, &read).await;
+        let is_hot = parts.iter().any(Part::is_hot);
+        if is_hot {
+            let is_slow = file.servers().host().uptime() >= began + SLOW_WAIT;
+            self.read_ahead.0.lock().slow_front = is_slow.then_some(read.end);
+        }
         match bytes {
-            Ok(_) => tracing::debug!(rare = "read from read-ahead"),
+            Ok(bytes) => {
+                tracing::debug!(rare = "read from read-ahead");
+                return Some(Ok(bytes));
+            }
             // One lost packet can cause this, so the run goes on, and keeps the blocks that others keep the time for.
             Err(Miss::Untimed) => self.read_ahead.0.lock().blocks.dismiss_timekeepers_of(&parts),
             Err(Miss::Unfetched) => {
@@ -171,7 +203,13 @@ impl Reader {
                 blocks.dismiss_timekeepers_of(&parts);
             }
         }
-        bytes.ok()
+        drop(parts);
+        let joint_read = is_hot.then(|| {
+            let State { joint_reads, counter, .. } = &mut *self.read_ahead.0.lock();
+            joint_reads.join(file, read, counter_then, counter)
+        })?;
+        // The caller deals with the end of the file, which has been cut short meanwhile.
+        joint_read.await.map(|bytes| (bytes.len() == len).then(|| vec![bytes])).transpose()
     }
 
     /// Adds a read to its run, and fetches ahead of that. Returns the blocks of the read.
@@ -193,11 +231,7 @@ impl Reader {
         let now = file.servers().host().uptime();
         let is_shared = state.runs.keys().any(|&other| other != self.id);
         let mut parts = state.blocks.take(read, now);
-        // Ranks that read the same bytes will probably be followed by more.
-        let is_repeated = parts.is_none()
-            && state.runs.iter().filter(|(id, _)| **id != self.id).any(|(_, runs)| {
-                runs.iter().any(|run| run.has_read(read.start) && now < run.last_time + READER_TERM)
-            });
+        let is_repeated = parts.is_none() && state.is_likely_hot(read, self.id, now);
         if parts.as_ref().is_none_or(|parts| parts.iter().any(Part::is_consumed)) {
             state.blocks.tidy(now, if is_shared { memory.spare() } else { 0 });
         }
@@ -239,6 +273,7 @@ impl Reader {
             .min(room.saturating_sub(call))
             .max(call.min(ahead));
         let limit = match is_strided {
+            _ if run.is_new() || state.slow_front == Some(read.start) => read.end,
             true => read.end.saturating_add((ahead / call).saturating_mul(stride)),
             false => read.end.saturating_add(lead),
         };
@@ -286,6 +321,7 @@ impl Drop for Reader {
     fn drop(&mut self) {
         let state = &mut *self.read_ahead.0.lock();
         state.runs.remove(&self.id);
+        state.descriptors -= 1;
         if state.runs.is_empty() {
             (state.blocks, state.tidying) = Default::default();
         }

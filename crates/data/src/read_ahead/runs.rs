@@ -116,6 +116,11 @@ impl Run {
         self.calls >= CALLS_MIN && self.bytes - self.call() >= threshold
     }
 
+    /// Whether it has made only one call, so that its pace is unknown.
+    pub(super) fn is_new(&self) -> bool {
+        self.calls == 1
+    }
+
     /// Whether it has read this byte.
     pub(super) fn has_read(&self, offset: u64) -> bool {
         self.gap == 0 && (self.first..self.last.end).contains(&offset)

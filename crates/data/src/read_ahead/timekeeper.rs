@@ -9,18 +9,20 @@
 //! Asking whether a server still has the lease would not do. A reader may be frozen between its questions to two
 //! members, so that one has the lease long after the others have let a write through.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::try_join_all;
+use futures::FutureExt;
+use futures::future::{join, maybe_done, ready, try_join_all};
 use parking_lot::Mutex;
 use protocol::quorum::{copy_can_desert_a_read_quorum, read_quorum};
 use protocol::store::{Clock, ReadClock};
 use protocol::watch::READER_TERM;
 use protocol::{GroupId, ServerId};
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep};
 
 use crate::Servers;
 use link::peer::Peer;
@@ -79,12 +81,21 @@ impl Timekeeper {
     }
 
     /// A reading that was taken during this call. Calls that wait together share one.
-    pub(super) async fn now(&self) -> Option<Reading> {
-        // A read at the servers goes around a silent member, so this must wait no longer for one.
-        if self.client.outliers(self.group).iter().any(|seat| self.seats.contains(&seat)) {
+    ///
+    /// A read at the servers goes around a silent member, so this must wait no longer for one. But to wait until `fetched`
+    /// costs the caller nothing, and on a congested link the time is as slow as the bytes.
+    pub(super) async fn now(&self, fetched: impl Future) -> Option<Reading> {
+        let has_outlier = self.client.outliers(self.group).iter().any(|seat| self.seats.contains(&seat));
+        let mut fetched = pin!(maybe_done(fetched));
+        if has_outlier && fetched.as_mut().now_or_never().is_some() {
             return None;
         }
-        timeout(self.client.hedge().min(ANSWER_TIME_MAX), self.after(self.begun.load(SeqCst))).await.ok()?
+        let patience = if has_outlier { Duration::ZERO } else { self.client.hedge().min(ANSWER_TIME_MAX) };
+        tokio::select! {
+            biased;
+            reading = self.after(self.begun.load(SeqCst)) => reading,
+            _ = join(fetched, sleep(patience)) => None,
+        }
     }
 
     async fn after(&self, too_early: u64) -> Option<Reading> {
@@ -106,7 +117,7 @@ impl Timekeeper {
         let latest = self.latest.lock().clone().filter(|(_, asked)| asked.elapsed() < READING_AGE_MAX);
         match latest {
             Some((reading, _)) => Some(reading),
-            None => self.now().await,
+            None => self.now(ready(())).await,
         }
     }
 }

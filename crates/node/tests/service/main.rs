@@ -23,6 +23,7 @@ mod forgotten;
 mod format;
 mod full_disks;
 mod gathering;
+mod hot_files;
 mod lapses;
 mod late_names;
 mod late_truncates;
