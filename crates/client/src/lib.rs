@@ -13,7 +13,7 @@ pub use data::{
 };
 pub use link::deadline::{shortened, with_shorter_deadline};
 pub use link::{
-    CapCache, GiveUpError, Identity, Inspection, MetaError, MetaLink, Outage, Paced, PerUser,
+    CapCache, DeathNotice, GiveUpError, Identity, Inspection, MetaError, MetaLink, Outage, Paced, PerUser,
     RISK_OF_GIVING_UP, RpcError, VoterState,
 };
 pub use names::{Client, Created, Movers, Publication, Stripes};

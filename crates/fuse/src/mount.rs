@@ -104,7 +104,9 @@ pub fn mount(
     volume.connection.fuse.get_or_init(|| connection.clone());
     let gate = (!options.no_read_gate).then(fanotify::new_group);
     let notices = Notices::new(&connection).map(|notices| _ = volume.connection.notices.set(notices));
-    if let Err(error) = notices.and_then(|()| watchdog::start(connection.clone())) {
+    if let Err(error) =
+        notices.and_then(|()| watchdog::start(connection.clone(), &volume.client.meta().death_notice()))
+    {
         // Unmounting would wait for an answer while the connection is open.
         drop((session, connection, volume));
         clear_dead_mounts(directory)?;

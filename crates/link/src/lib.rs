@@ -16,7 +16,9 @@ pub mod turns;
 
 pub use cap_cache::CapCache;
 pub use identity::Identity;
-pub use meta_link::{GiveUpError, Inspection, MetaError, MetaLink, Outage, RISK_OF_GIVING_UP, VoterState};
+pub use meta_link::{
+    DeathNotice, GiveUpError, Inspection, MetaError, MetaLink, Outage, RISK_OF_GIVING_UP, VoterState,
+};
 pub use paced::Paced;
 pub use peer::RpcError;
 pub use per_user::PerUser;

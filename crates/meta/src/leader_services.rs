@@ -143,6 +143,9 @@ impl LeaderServices {
             Request::Service(ServiceRequest::AcknowledgeEviction(_)) => {
                 Ok(wire::encode(&self.mounts.note_stopped(ClientId(id.client), self.namespace.wait().await)?))
             }
+            Request::Service(ServiceRequest::ReportDeath(call)) => {
+                Ok(wire::encode(&self.mounts.note_dead(call.0, self.namespace.wait().await).await?))
+            }
             Request::Service(ServiceRequest::GetSummary(_)) => {
                 self.count("GetSummary");
                 self.summaries.get(self.summary()).await

@@ -16,7 +16,7 @@ use crate::backup::{
 };
 use crate::history::{Era, RecoveryId};
 use crate::mounts::{
-    AcknowledgeEviction, Evict, Eviction, Introduce, JobLoad, ListJobs, ListMounts, MountStatus,
+    AcknowledgeEviction, Evict, Eviction, Introduce, JobLoad, ListJobs, ListMounts, MountStatus, ReportDeath,
 };
 pub use crate::nodes::{AddressError, ClusterId, MIN_DOMAINS, Voter};
 use crate::status::{GetSummary, Status};
@@ -369,6 +369,7 @@ crate::calls! {
         Evict => Eviction,
         AcknowledgeEviction => (),
         GetSummary => Status,
+        ReportDeath => (),
     }
 }
 

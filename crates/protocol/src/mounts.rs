@@ -186,3 +186,10 @@ pub enum EvictionStep {
 /// From an evicted mount: it has given up its lease, its buffers and its caches.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct AcknowledgeEviction;
+
+/// From a mount's watchdog: that mount's daemon has died, and nothing on its node relies on its lease any more.
+///
+/// The lease then lapses at the leader's next tick, with every step of any other lapse. So whatever the daemon had sent is
+/// fenced or refused as usual, however late it arrives. If this request is lost, the lease runs out by itself.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReportDeath(pub ClientId);

@@ -72,7 +72,15 @@ impl Network {
         let mut state = self.state.lock();
         let station = Station(state.links.len());
         let (latency, delay, throttles) = (None, Duration::ZERO, None);
-        state.links.push(Link { powered: true, dials: 0, bytes_received: 0, is_firewalled: false, latency, delay, throttles });
+        state.links.push(Link {
+            powered: true,
+            dials: 0,
+            bytes_received: 0,
+            is_firewalled: false,
+            latency,
+            delay,
+            throttles,
+        });
         state.names.insert(name.to_owned(), vec![station]);
         station
     }

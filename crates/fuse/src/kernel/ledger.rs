@@ -10,8 +10,10 @@
 //! 3. remove the end only once it has evicted what rested on that lease.
 
 use std::collections::{BTreeSet, HashMap};
-use std::io;
-use std::os::fd::OwnedFd;
+use std::fs::File;
+use std::io::{self, Read, Seek, SeekFrom};
+use std::os::fd::{AsFd, OwnedFd};
+use std::os::unix::fs::FileExt;
 use std::sync::LazyLock;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
@@ -64,6 +66,8 @@ pub(crate) struct Shared {
     pub(crate) evictions: AtomicU64,
     /// How often it has begun or finished making sizes far. It writes nothing but these two.
     pub(crate) rises: AtomicU64,
+    /// When a guest last put a question to the daemon, in nanoseconds of [`uptime`], or 0 if none has.
+    last_guest: AtomicU64,
     rows_used: AtomicU64,
     /// A [`Use`], or 0 if the row is free, and a number.
     rows: [[AtomicU64; 2]; ROWS],
@@ -109,6 +113,16 @@ impl Ledger {
         self.shared.deadline.store(ends.values().min().map_or(0, |end| end.as_nanos() as u64), SeqCst);
     }
 
+    /// Call it before a guest is answered.
+    pub(crate) fn note_guest(&self) {
+        self.shared.last_guest.fetch_max(uptime().as_nanos() as u64, SeqCst);
+    }
+
+    /// Stores bytes for [`read_appendix`], behind the part that is mapped.
+    pub(crate) fn write_appendix(&self, bytes: &[u8]) -> io::Result<()> {
+        File::from(self.share()?).write_all_at(bytes, size_of::<Shared>() as u64)
+    }
+
     pub(crate) fn evictions(&self) -> u64 {
         self.shared.evictions.load(SeqCst)
     }
@@ -132,12 +146,12 @@ impl Drop for Row {
 
 impl Shared {
     #[allow(unsafe_code, reason = "two processes share it")]
-    pub(crate) fn map(memory: impl std::os::fd::AsFd) -> io::Result<&'static Self> {
-        if rustix::fs::fstat(&memory)?.st_size as usize != size_of::<Self>() {
+    pub(crate) fn map(memory: impl AsFd) -> io::Result<&'static Self> {
+        if rustix::fs::fstat(&memory)?.st_size < size_of::<Self>() as i64 {
             return Err(io::Error::other("only a mount may start this command"));
         }
         let access = ProtFlags::READ | ProtFlags::WRITE;
-        // SAFETY: the memory has the right size and is never unmapped, and any bytes are valid as atomic integers.
+        // SAFETY: the memory is large enough and is never unmapped, and any bytes are valid as atomic integers.
         Ok(unsafe {
             &*mmap(std::ptr::null_mut(), size_of::<Self>(), access, MapFlags::SHARED, memory, 0)?.cast()
         })
@@ -145,6 +159,12 @@ impl Shared {
 
     pub(crate) fn deadline(&self) -> Option<Duration> {
         Some(Duration::from_nanos(self.deadline.load(SeqCst))).filter(|deadline| !deadline.is_zero())
+    }
+
+    /// Whether a guest has put a question to the daemon within this time.
+    pub(crate) fn has_had_guest_within(&self, time: Duration) -> bool {
+        let last = Duration::from_nanos(self.last_guest.load(SeqCst));
+        !last.is_zero() && uptime() < last + time
     }
 
     pub(crate) fn listed(&self, why: Use) -> BTreeSet<u64> {
@@ -156,6 +176,13 @@ impl Shared {
         let rows = self.rows[..self.rows_used.load(SeqCst) as usize].iter();
         rows.filter(move |[used, _]| used.load(SeqCst) == why as u64).map(|[_, number]| number.load(SeqCst))
     }
+}
+
+/// What the daemon has stored with [`Ledger::write_appendix`].
+pub(crate) fn read_appendix(memory: impl AsFd) -> io::Result<Vec<u8>> {
+    let (mut memory, mut bytes) = (File::from(memory.as_fd().try_clone_to_owned()?), Vec::new());
+    memory.seek(SeekFrom::Start(size_of::<Shared>() as u64))?;
+    memory.read_to_end(&mut bytes).map(|_| bytes)
 }
 
 /// This clock counts the time in which the machine was suspended.

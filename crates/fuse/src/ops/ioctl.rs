@@ -73,6 +73,7 @@ impl Volume {
         if matches!(question, Question::Hello | Question::SyncAll) {
             return Ok(wire::encode(&Told::<Credential>::Noted).into());
         }
+        crate::kernel::ledger::LEDGER.note_guest();
         let file = self.files.opens.get(ioctl.file.ok_or(Errno::ENOTTY)?)?;
         if file.node() != ioctl.node {
             return Err(Errno::EBADF.into());

@@ -7,6 +7,7 @@
 //! The daemon writes in the [ledger](crate::kernel::ledger) which inodes are cached, and until which instant that is valid. The watchdog
 //! ([`process`]) reads it. Neither ever waits for the other. See `journal/watchdog.md`.
 
+mod early_lapse;
 pub(crate) mod eviction;
 mod headroom;
 pub(crate) mod process;
@@ -17,6 +18,8 @@ use std::os::unix::process::CommandExt;
 use std::process::{Child, ChildStderr, Command, Stdio};
 use std::sync::Arc;
 use std::time::Duration;
+
+use client::DeathNotice;
 
 use crate::caller::liveness::is_connected;
 use crate::kernel::ledger::LEDGER;
@@ -29,7 +32,8 @@ const READY: &str = "ready\n";
 const RESTART_RETRY: Duration = Duration::from_millis(100);
 
 /// Starts the watchdog, and another whenever it dies. A new one needs no briefing, because the ledger has everything.
-pub(crate) fn start(connection: Arc<OwnedFd>) -> io::Result<()> {
+pub(crate) fn start(connection: Arc<OwnedFd>, notice: &DeathNotice) -> io::Result<()> {
+    LEDGER.write_appendix(&protocol::wire::encode(notice))?;
     let mut running = spawn(&connection);
     running.as_ref().map_err(|error| io::Error::other(format!("the watchdog does not start: {error}")))?;
     let supervise = move || {

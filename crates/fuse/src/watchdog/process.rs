@@ -19,8 +19,8 @@ use crate::kernel::notices::grow;
 use crate::kernel::pages::fanotify;
 use crate::kernel::size::state::FAR;
 use crate::limits::page_limit::max_request;
-use crate::watchdog::READY;
 use crate::watchdog::eviction::{evict_around_locks, evict_whole};
+use crate::watchdog::{READY, early_lapse};
 
 /// The daemon does not wake the watchdog for a new lease, so it looks at the ledger this often.
 const LONGEST_SLEEP: Duration = Duration::from_millis(100);
@@ -65,7 +65,10 @@ pub fn run_watchdog() -> io::Result<()> {
         let mut ends =
             [connection.as_fd(), daemon.as_fd()].map(|it| PollFd::from_borrowed_fd(it, PollFlags::empty()));
         if poll(&mut ends, left.min(LONGEST_SLEEP).try_into().ok().as_ref()).is_ok_and(|ended| ended > 0) {
-            return wind_up(&connection, ledger);
+            let [_, daemon] = &ends;
+            wind_up(&connection, ledger)?;
+            // After an unmount the daemon lives on, and ends its lease by itself.
+            return if daemon.revents().is_empty() { Ok(()) } else { early_lapse::request(ledger) };
         }
     }
 }

@@ -5,6 +5,7 @@
 //! another does.
 
 mod canvass;
+mod death_notice;
 mod format;
 mod inspect;
 mod neighbours;
@@ -28,6 +29,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 use transport::{Credential, Link, Message, Relays};
 
+pub use death_notice::DeathNotice;
 pub use inspect::{GiveUpError, Inspection, Outage, RISK_OF_GIVING_UP, VoterState};
 use neighbours::Neighbours;
 use search::{Leader, Map};

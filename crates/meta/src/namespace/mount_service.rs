@@ -152,6 +152,17 @@ impl Mounts {
         Ok(())
     }
 
+    /// The same for a mount that has died: see [`protocol::mounts::ReportDeath`].
+    pub async fn note_dead(&self, id: ClientId, namespace: &Service) -> Result<(), NotLeader> {
+        if let Some(mount) = self.leader.peek(|tables| mounts::get(tables, id))? {
+            let due =
+                self.leader.now().0.saturating_add(Duration::from_secs(LAPSE_SECONDS).as_nanos() as u64);
+            self.leader.propose(None, Command::NoteLapseDue(Timestamp(due))).await?;
+            namespace.leases().note_given_up(mount.lease);
+        }
+        Ok(())
+    }
+
     /// Completes evictions, those of earlier leaders too, and forgets mounts that have long been silent.
     pub async fn run(&self, namespace: &Service) -> Result<Infallible, NotLeader> {
         let (mut under_way, mut completions) = (BTreeSet::new(), FuturesUnordered::new());

@@ -8,7 +8,7 @@ use protocol::namespace::LeaseId;
 use protocol::{ClientId, FileId, Timestamp};
 use serde::{Deserialize, Serialize};
 
-use super::{holds, writers};
+use super::{holds, lapses, writers};
 use crate::cluster;
 
 const MOUNTS: Table<u64, Mount> = Table::new(185);
@@ -45,6 +45,9 @@ pub enum Command {
     Forget(ClientId, LeaseId),
     /// An evicted mount has been refused for at least so many seconds.
     NoteRefused(ClientId, u64),
+    /// A dead mount's lease is about to lapse early, and would have run out at this time. Takeovers infer from the time of a
+    /// lapse when its node fell silent, so that time is noted as a lapse too.
+    NoteLapseDue(Timestamp),
 }
 
 /// The outcome is whether the command was carried out.
@@ -68,6 +71,7 @@ pub fn apply(tables: &mut Tables, command: Command) -> Result<bool, Error> {
         Command::NoteRefused(id, seconds) if get(tables, id)?.is_some() => {
             tables.put(REFUSED_SECONDS, &id.0, &seconds);
         }
+        Command::NoteLapseDue(time) => lapses::note(tables, time)?,
         _ => return Ok(false),
     }
     Ok(true)

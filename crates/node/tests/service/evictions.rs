@@ -314,3 +314,30 @@ fn a_paused_mount_is_evicted_though_leaders_keep_dying_but_not_before_its_lease_
         assert!(held.write(0, b"late").await.is_err());
     });
 }
+
+#[test]
+fn a_dead_mounts_notice_passes_its_lock_on_at_once_and_its_delayed_write_does_not_land() {
+    scenario(async |site| {
+        cluster(site).await;
+        let (dead, successor) =
+            (mount(site, "a", Options::default()).await, mount(site, "b", Options::default()).await);
+        let (old, notice) = (open(&dead, "f").await, dead.meta().death_notice());
+        old.lock(lock()).await.unwrap();
+        old.write_all(0, b"first").await.unwrap();
+        let (machine, daemons) = (site.world.node("a"), nodes(site, DAEMONS));
+        daemons.iter().for_each(|daemon| site.world.cut(&machine, daemon));
+        assert!(tokio::time::timeout(seconds(1), old.write_all(0, b"stale")).await.is_err());
+        machine.kill();
+
+        let died = Instant::now();
+        notice.send(&site.world.node("watchdog").boot(), seconds(1)).await.unwrap();
+        let new = open(&successor, "f").await;
+        new.lock(lock()).await.unwrap();
+        new.write_all(0, b"newer").await.unwrap();
+        assert!(died.elapsed() < LEASE_TIME / 3, "{:?}", died.elapsed());
+        daemons.iter().for_each(|daemon| site.world.mend(&machine, daemon));
+        sleep(LEASE_TIME).await;
+        assert_eq!(new.read(0, 9).await.unwrap(), &b"newer"[..]);
+        assert_eq!(site.world.count_rare("client outlived its lease"), 0);
+    });
+}

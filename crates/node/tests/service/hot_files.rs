@@ -15,8 +15,8 @@ async fn copies_fetched(site: &mut Site, seconds_per_call: f64) -> f64 {
     let (writer, reader, node) = (site.client("a").await, site.client("b").await, site.world.node("b"));
     let input = Vec::from_iter((0..SIZE).map(|offset| (offset % 251) as u8));
     writer.create_path("input", OpenOptions::default()).await.unwrap().write_all(0, &input).await.unwrap();
-    writer.close().await.unwrap();
-    let files = join_all((0..RANKS).map(|_| reader.open_path("input", OpenOptions::default()))).await;
+    writer.shutdown().await;
+    let files = join_all((0..RANKS).map(|_| reader.open_path("input"))).await;
 
     node.set_link_rate(Some((CALL as f64 / seconds_per_call) as u64));
     let before = site.world.count_bytes_received(&node);
