@@ -140,9 +140,10 @@ impl State {
     }
 
     /// Whether other descriptors will probably want the bytes that this one reads. Ranks that read the same bytes are followed by
-    /// more, and ranks that have opened a file together all begin at its start. A small read there is not worth a lease.
-    fn is_likely_hot(&self, read: &Range<u64>, descriptor: u64, now: Duration) -> bool {
-        let (offset, is_large) = (read.start, read.end - read.start >= FETCH_STEP);
+    /// more, and ranks that have opened a file together all begin at its start. A small read there is not worth a lease, and
+    /// no block can answer one that passes the end of the file.
+    fn is_likely_hot(&self, read: &Range<u64>, size: u64, descriptor: u64, now: Duration) -> bool {
+        let (offset, is_large) = (read.start, read.end - read.start >= FETCH_STEP && read.end <= size);
         let mut others =
             self.runs.iter().filter(|(id, _)| **id != descriptor).flat_map(|(_, runs)| runs.iter());
         self.descriptors > 1 && (offset == 0 && is_large || self.slow_front == Some(offset))
@@ -231,7 +232,7 @@ impl Reader {
         let now = file.servers().host().uptime();
         let is_shared = state.runs.keys().any(|&other| other != self.id);
         let mut parts = state.blocks.take(read, now);
-        let is_repeated = parts.is_none() && state.is_likely_hot(read, self.id, now);
+        let is_repeated = parts.is_none() && state.is_likely_hot(read, size, self.id, now);
         if parts.as_ref().is_none_or(|parts| parts.iter().any(Part::is_consumed)) {
             state.blocks.tidy(now, if is_shared { memory.spare() } else { 0 });
         }
