@@ -20,5 +20,7 @@ The relay reports its tunnels in its heartbeats, which is how `status` names the
   and it took 18 s (one run each). So a node that is cut off from dozens of servers at once needs longer than 15 s.
 - A link to the leader is made before any server is known, and kept that empty list. Its test passed all the same, by the 10 s time-out.
 
+The limit on searches has since become part of [one budget for all dials](storms.md).
+
 **What is left.** Each link finds out by itself, so a new process waits 3 s for its first call to such a server. A node that has never reached the leader knows no relay. A route that loses only large packets is
 noticed only if the server owes that connection no reply, because its signs of life still arrive. It is tried again once a minute, at the cost of two stalls.
