@@ -8,7 +8,7 @@ Read-ahead already let ranks share a block. On a congested link that failed in f
 | Failure | Now |
 |---|---|
 | A read gave its timekeeper at most 500 ms, even while the bytes were still on their way. | It waits for the time for as long as it waits for the bytes. |
-| When a block failed, each rank fetched the bytes for itself, which made the next block fail too. | They share one *joint read*. |
+| When a block failed, each rank fetched the bytes for itself, which made the next block fail too. | They share one *joint read*. So do ranks that get no block, because too few servers are quick enough to keep the time. |
 | The next block was fetched ahead, and its lease of 2 s ran out before the ranks got there. | Nothing is fetched ahead of a first call, or of ranks that have just waited for over 0.5 s. |
 | The first rank read by itself, and only the second began a block. | A large read at the start of a file that the node has open several times begins a block. So does the read that follows a slow shared block. |
 
@@ -33,7 +33,7 @@ A joint read needs no lease, because it starts after every read that joins it ha
 | 512 ranks, s | 67 | 6.2 |
 | Their copies for each mount | 18 | 1.3 |
 
-The four changes were not timed apart.
+The four changes were not timed apart. That build made joint reads only after a failed block, and a simulated node with round trips of 0.6 s still fetched 13 copies.
 
 ## What is left
 

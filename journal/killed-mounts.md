@@ -30,7 +30,9 @@ The models let a lease lapse at any step after its client has ceased to rely on 
 
 Six servers on one machine, and a debug build. A mount with the file open for writing was killed, and another at once opened it with `O_TRUNC` and wrote it.
 
-KILLED
+That took 1.7, 1.5 and 0.6 s, the second with a lock to take over. With no report it took 15.2 to 16.3 s.
+
+The first build counted any `ioctl` as a guest's question, and so reported only one death of three.
 
 ## What is left
 

@@ -181,7 +181,13 @@ impl Reader {
     /// Takes note of a read, and answers it if its bytes were fetched ahead. Otherwise the caller must read them.
     pub(crate) async fn read(&self, file: &File, offset: u64, len: usize) -> Option<Result<Vec<Bytes>>> {
         let read = offset..offset.checked_add(len as u64)?;
-        let parts = self.advance(file, &read)?;
+        let Some(parts) = self.advance(file, &read) else {
+            return if self.is_worth_sharing(file, &read) {
+                self.read_jointly(file, read, None).await
+            } else {
+                None
+            };
+        };
         let (began, counter_then) = (file.servers().host().uptime(), self.read_ahead.0.lock().counter);
         parts.iter().for_each(|part| part.note_waiter(self.id));
         let bytes = blocks::bytes(&parts, &read).await;
@@ -205,12 +211,34 @@ impl Reader {
             }
         }
         drop(parts);
-        let joint_read = is_hot.then(|| {
+        if is_hot { self.read_jointly(file, read, Some(counter_then)).await } else { None }
+    }
+
+    /// For a read that has got no block, as when too few servers are quick enough to keep the time.
+    fn is_worth_sharing(&self, file: &File, read: &Range<u64>) -> bool {
+        let (servers, size) = (file.servers(), file.known_size());
+        servers.options().read_ahead_after.is_some()
+            && (1..=CALL_MAX).contains(&(read.end - read.start))
+            && read.end <= size
+            && self.read_ahead.0.lock().is_likely_hot(read, size, self.id, servers.host().uptime())
+    }
+
+    /// `counter_then` is the counter's value as the read began, unless that is now.
+    async fn read_jointly(
+        &self,
+        file: &File,
+        read: Range<u64>,
+        counter_then: Option<u64>,
+    ) -> Option<Result<Vec<Bytes>>> {
+        let joint_read = {
             let State { joint_reads, counter, .. } = &mut *self.read_ahead.0.lock();
-            joint_reads.join(file, read, counter_then, counter)
-        })?;
-        // The caller deals with the end of the file, which has been cut short meanwhile.
-        joint_read.await.map(|bytes| (bytes.len() == len).then(|| vec![bytes])).transpose()
+            joint_reads.join(file, read.clone(), counter_then.unwrap_or(*counter), counter)
+        };
+        // If the file has been cut short meanwhile, the caller deals with its end.
+        joint_read
+            .await
+            .map(|bytes| (bytes.len() as u64 == read.end - read.start).then(|| vec![bytes]))
+            .transpose()
     }
 
     /// Adds a read to its run, and fetches ahead of that. Returns the blocks of the read.
