@@ -46,7 +46,15 @@ Real processes on three cores of a busy machine, with disks in memory, one run e
 |---|--:|--:|
 | Ten voters pause for 10 s (128 servers, 64 mounts): dials for each process | 477* | 28 |
 | the same: seconds until health is ok | 8* | 3 |
-MEASURED
+| 256 ranks on 256 mounts write 1 GiB to 128 servers, s | unfinished at 60* | 52, and 27 to read it |
+| the same: the most dials in a second | 31,000* | 2,700 |
+| 256 servers are formatted, s | unfinished at 100* | 49 |
+| The leader is killed, and eight mounts each make a directory (12 servers), s | 2.07; 2.08; 2.13 | 2.06; 1.98; 1.95 |
+| 1,024 ranks on 64 mounts open a file (32 servers), s; dials | 3.7; 593 | 3.0; 42 |
+| the same, with the leader killed after 0.4 s | 8.5; 6,128 | 9.7; 2,735 |
+| the same, with a storage server leading | 6.0; 2,853 | 7.5; 670 |
+
+The last three rows are bound by the three cores. They show the dials that a slow leader used to cause, but no gain in time, and two of them are slower. The changes were not timed apart.
 
 ## Wrong guesses
 
