@@ -5,7 +5,7 @@ use client::{Client, MetaLink};
 use futures::future::join_all;
 use tokio::time::{sleep, timeout};
 
-use crate::site::{Site, await_leader, await_voters, make, make_all, scenario, seconds, voters};
+use crate::site::{Site, await_leader, await_voters, make, scenario, seconds, voters};
 
 async fn cluster(site: &mut Site, servers: u32) -> MetaLink {
     site.relays = true;
@@ -51,15 +51,20 @@ fn a_pause_of_all_voters_costs_each_process_a_few_dials() {
 }
 
 #[test]
-fn calls_to_a_slow_leader_dial_each_voter_once_at_most() {
+fn calls_to_a_slow_leader_keep_their_links_to_the_voters() {
     scenario(async |site| {
         let link = cluster(site, 7).await;
         let (voting, caller) = (voters(&link).await, ["client2".to_owned()]);
         let before = dials(site, &caller);
-        site.world.node(&caller[0]).set_link_delay(seconds(1) * 45 / 100);
-        make_all(&link, 0..30).await;
+        site.world.node(&caller[0]).set_link_delay(seconds(1) * 7 / 10);
+        for name in 0..30 {
+            // An answer at the very instant of the next call would vouch for the leader, and spare that call its search.
+            sleep(seconds(1) / 10).await;
+            make(&link, name).await;
+        }
         let made = dials(site, &caller) - before;
-        assert!(made <= voting.len() as u64, "{made} dials");
+        // A connection that takes over a second is attempted twice.
+        assert!(made <= 2 * voting.len() as u64, "{made} dials");
     });
 }
 
