@@ -326,7 +326,14 @@ impl Client {
             return Ok(Some(self.note_written(inode.attributes.id, written, contents.allocation.ceiling)));
         }
         let file = self.file(inode.attributes.id, contents).await?;
-        let measure = Box::pin(self.session().measure(&file)).await?;
+        let measure = Box::pin(self.session().measure(&file));
+        let measure = match self.session().file(file.id()) {
+            Some(_) => measure.await?,
+            None => {
+                let shared = self.0.measures.share((self.credentials().uid, file.id()), measure);
+                Box::pin(self.servers().in_time(shared)).await?
+            }
+        };
         let ceiling = contents.allocation.ceiling.filter(|_| contents.is_at_rest && !file.may_be_suspect());
         Ok(Some(Measure { allocated: measure.allocated.or(ceiling), ..measure }))
     }

@@ -36,8 +36,8 @@ pub use open::Created;
 pub use publishing::Publication;
 pub use truncate::Movers;
 
-use crate::session::Session;
-use crate::{Liveness, LockHolder, MetaLink, NameCache, Options, Paced, Result, Servers};
+use crate::session::{Session, SharedCalls};
+use crate::{Liveness, LockHolder, Measure, MetaLink, NameCache, Options, Paced, Result, Servers};
 
 /// However many of its users want the cluster's status, a client asks no more often than this.
 const SUMMARY_INTERVAL: Duration = Duration::from_millis(500);
@@ -57,6 +57,10 @@ struct Shared {
     /// The file that stands for directories in locks, when it was last opened.
     lock_file: Mutex<Option<FileId>>,
     summaries: Paced<Result<Status>>,
+    /// The opens that need a commit, by user and file.
+    opens: SharedCalls<(u32, FileId), ()>,
+    /// The measures of files that are not open here, likewise. An open [`File`](crate::File) shares its own.
+    measures: SharedCalls<(u32, FileId), Measure>,
 }
 
 impl Client {
@@ -88,6 +92,8 @@ impl Client {
                 keeper,
                 lock_file: Mutex::default(),
                 summaries: Paced::new(SUMMARY_INTERVAL),
+                opens: SharedCalls::default(),
+                measures: SharedCalls::default(),
             }),
             Arc::default(),
             None,

@@ -7,11 +7,16 @@ use protocol::namespace::{
     Access, Attributes, Body, Changes, Contents, Create, Credentials, Describe, Grant, Hold, Intent, Open,
     OpenOptions, Opened, Permissions, Place, Refusal, Serial,
 };
+use tokio::time::timeout;
 
 use super::truncate::Truncate;
 use super::{Client, Through};
 use crate::session::{Granted, Reservation};
 use crate::{Error, File, Handle, LayoutCheck, Result};
+
+/// An open waits for an earlier one for this fraction of its deadline, and then goes ahead by itself. The wait must outlast an
+/// election, or else every rank of a job would send its own open to the new leader.
+const TURNS_IN_DEADLINE: u32 = 8;
 
 /// An open that the service has committed, and that no descriptor owns yet.
 pub(super) struct Committed<'a> {
@@ -39,9 +44,15 @@ impl Client {
 
     /// Opens a regular file. It is up to the caller to use the handle for nothing beyond `access`.
     pub async fn open_for(&self, id: FileId, access: Access) -> Result<Handle> {
-        let (mut may_wait, mut _opening) = (!access.includes(Access::WRITE), None);
+        // The ranks of a job open one file at the same moment. The first takes the hold, and the rest then find it open.
+        let mut _turn = None;
+        if self.session().file(id).is_none() {
+            let turn = self.0.opens.take_turn((self.credentials().uid, id));
+            _turn = Box::pin(timeout(self.servers().options().deadline / TURNS_IN_DEADLINE, turn)).await.ok();
+        }
         loop {
             if let Some(handle) = Handle::reopen(self, id) {
+                _turn = None;
                 if handle.predates_restore() {
                     Box::pin(self.session().retake_hold(id)).await?;
                 }
@@ -58,10 +69,6 @@ impl Client {
             let committed = match self.open_on_spare_hold(id, access).await? {
                 Some(committed) => committed,
                 None if self.session().file(id).is_some() => continue,
-                None if std::mem::take(&mut may_wait) => {
-                    _opening = self.session().begin_opening(id).await;
-                    continue;
-                }
                 None => Box::pin(self.commit_open(id, access)).await?,
             };
             if let Some(handle) = self.adopt(committed, access).await? {

@@ -28,6 +28,7 @@ mod programs;
 mod quota;
 mod regain;
 mod set_id;
+mod shared_calls;
 mod spare_holds;
 mod validity;
 mod write_back;
@@ -61,6 +62,7 @@ pub(crate) use permits::Granted;
 use permits::{FilePermit, Permits};
 pub use programs::Running;
 pub use quota::Admitted;
+pub(crate) use shared_calls::SharedCalls;
 use validity::Moment;
 
 use crate::{File, Liveness, MetaLink, PerUser, Result, Servers};

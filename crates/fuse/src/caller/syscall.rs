@@ -142,17 +142,11 @@ impl Call {
 
     /// False if the thread has gone, or sleeps anywhere else. This can block.
     pub(crate) fn may_be_in_open(thread: Thread) -> bool {
-        let may_open = |call: Self| match call.number {
-            libc::SYS_openat | libc::SYS_openat2 | libc::SYS_open_by_handle_at => true,
-            #[cfg(target_arch = "x86_64")]
-            libc::SYS_open | libc::SYS_creat => true,
-            _ => false,
-        };
         // A worker of `io_uring` shows no call, but sleeps interruptibly when it is idle.
         let is_busy = || thread.status().is_ok_and(|status| !status.contains("\nState:\tS"));
         let line = shown(thread).filter(|line| !line.starts_with("-1 "));
         line.is_some_and(|line| {
-            Self::parse(&line, |_| None).map_or_else(|| line == RUNNING || is_busy(), may_open)
+            Self::parse(&line, |_| None).map_or_else(|| line == RUNNING || is_busy(), |call| call.is_open())
         })
     }
 
@@ -197,6 +191,15 @@ impl Call {
     }
 
     /// Whether it writes bytes from another descriptor. No flag makes such a call append.
+    pub(crate) fn is_open(&self) -> bool {
+        match self.number {
+            libc::SYS_openat | libc::SYS_openat2 | libc::SYS_open_by_handle_at => true,
+            #[cfg(target_arch = "x86_64")]
+            libc::SYS_open | libc::SYS_creat => true,
+            _ => false,
+        }
+    }
+
     pub(crate) fn is_copy(&self) -> bool {
         [libc::SYS_sendfile, libc::SYS_splice, libc::SYS_copy_file_range].contains(&self.number)
     }

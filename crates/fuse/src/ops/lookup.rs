@@ -6,6 +6,7 @@ use client::namespace::{Attributes, Inode, Kind, Permissions, Place, RenameMode,
 use fuser::{Errno, FileType, INodeNo, Mode, Owner, RenameFlags};
 
 use crate::caller::last_request::Caller;
+use crate::caller::syscall::Call;
 use crate::failure::Result;
 use crate::kernel::dentry::lifetimes::AT_LIMIT_FOR;
 use crate::limits::lookup_timeout::may_be_renaming;
@@ -20,6 +21,10 @@ impl Volume {
         self.gate.await_gate().await?;
         let place = Place::new(file_of(parent), name);
         self.publications.note_lookup(caller, &place);
+        if let Some(found) = self.find_open_file(caller, &place).await {
+            self.double_lookups.check(caller, &place, Some(&found.attributes)).await?;
+            return Ok(found);
+        }
         let mut buried = None;
         loop {
             let found = self.find(caller, &place, buried.is_none()).await;
@@ -68,6 +73,30 @@ impl Volume {
                 }
             }
         }
+    }
+
+    /// Answers the lookup of an `open` with no request to the cluster, if the file is open on this node already.
+    ///
+    /// The kernel holds the directory's lock through the lookup of an `open` with `O_CREAT`. So a node's ranks come here one at a
+    /// time, and cannot share a request. A file that other nodes write has no lease, but the directory's lease covers its name.
+    ///
+    /// The reply repeats the attributes that the kernel has. An `open` does not go by those, because the kernel asks for fresh ones
+    /// once it has released the lock, and the mount makes sure that it takes them [if the file is open](crate::kernel::dentry::modes).
+    /// The exception is `fs.protected_regular`, which compares owners in a sticky directory. Other calls, such as `chmod` and
+    /// `unlink`, are judged by the attributes of their lookup.
+    async fn find_open_file(&self, caller: &Caller, place: &Place) -> Option<Found> {
+        let cache = self.client.name_cache();
+        let id = cache.id_unconfirmed(place).filter(|&id| self.files.inodes.is_open(node_of(id)))?;
+        if caller.is_ours() || cache.describe_unconfirmed(id).is_some() {
+            return None;
+        }
+        Box::pin(Call::soon(caller)).await.ok()?.filter(Call::is_open)?;
+        let node = node_of(cache.id_unconfirmed(place).filter(|&now| now == id)?);
+        let size = self.files.inodes.size(node, |size| size.likely())??;
+        let attributes = self.files.inodes.last_sent(node, size)?;
+        let is_sticky = self.directories.get(place.parent)?.attributes.mode & libc::S_ISVTX as u16 != 0;
+        (attributes.links > 0 && (!is_sticky || attributes.uid == caller.uid))
+            .then_some(Found { node, attributes })
     }
 
     /// What a name leads to, and when a directory's lease on its place was asked for.

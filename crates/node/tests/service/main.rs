@@ -37,6 +37,7 @@ mod opens;
 mod pacing;
 mod permits;
 mod quotas;
+mod ranks;
 mod rebuilds;
 mod requeues;
 mod restored_truncates;

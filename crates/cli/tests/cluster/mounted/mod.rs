@@ -28,6 +28,7 @@ mod old_kernel;
 mod own_mount;
 mod permissions;
 mod posix;
+mod ranks;
 mod read_ahead;
 mod rollbacks;
 mod splices;

@@ -97,6 +97,11 @@ impl Entries {
         Some(&self.inodes.get(&id)?.inode)
     }
 
+    /// None if the name is missing, or not known.
+    pub fn id_at(&self, place: &Place) -> Option<FileId> {
+        self.inodes.get(&place.parent).and(self.directories.get(&place.parent))?.find(&place.name)?
+    }
+
     pub fn set_atime(&mut self, id: FileId, atime: protocol::namespace::Time) {
         self.inodes.entry(id).and_modify(|leased| leased.inode.attributes.atime = atime);
     }

@@ -10,7 +10,7 @@ mod entries;
 mod own_writes;
 mod requests;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::OnceLock;
 use std::time::Duration;
 
@@ -23,9 +23,10 @@ use protocol::namespace::{
     Term,
 };
 use protocol::{FileId, Sabotage, sabotaged};
-use tokio::sync::{Notify, watch};
+use tokio::sync::Notify;
 use tokio::time::Instant;
 
+use super::SharedCalls;
 use entries::Entries;
 
 /// Has the kernel forget these inodes, or all. It returns what is left to wait for, if anything.
@@ -41,8 +42,8 @@ pub struct NameCache {
     work_due: Notify,
     /// Held while a confirmation is on its way.
     confirming: tokio::sync::Mutex<()>,
-    /// The questions that are on their way, by user and encoding. Nothing is sent: each ends by closing.
-    asking: Mutex<BTreeMap<(u32, Bytes), watch::Receiver<()>>>,
+    /// The questions that the cache could not answer, by their encoding and their user's.
+    questions: SharedCalls<Bytes, Option<Bytes>>,
 }
 
 #[derive(Default)]
@@ -95,8 +96,8 @@ impl State {
 
 impl NameCache {
     pub(super) fn new(host: &Host, trusts_clocks: bool) -> Self {
-        let (state, on_drop, work_due, confirming, asking) = Default::default();
-        Self { host: host.clone(), trusts_clocks, state, on_drop, work_due, confirming, asking }
+        let (state, on_drop, work_due, confirming, questions) = Default::default();
+        Self { host: host.clone(), trusts_clocks, state, on_drop, work_due, confirming, questions }
     }
 
     /// Turns the cache on. No change of an inode is committed during the term before `on_drop` has ended for it.

@@ -1,19 +1,18 @@
 //! Sends requests through the cache, and keeps its term.
 
-use std::collections::btree_map::Entry;
+use std::borrow::Cow;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
 use protocol::FileId;
 use protocol::namespace::{
-    Answer, CACHE_TERM_AT_LEADER, CacheErrand, Cached, CachedReply, Credentials, Describe, Find, Inode,
-    LeaseError, Origin, Place, Refusal, Request, Serial, UNWRITTEN_TIMEOUT,
+    Answer, CACHE_TERM_AT_LEADER, CacheErrand, Cached, CachedReply, Credentials, Describe, Find, FindLeased,
+    Holder, Inode, LeaseError, Origin, Place, Refusal, Request, Serial, UNWRITTEN_TIMEOUT,
 };
 use protocol::wire::{self, Call};
 use serde::de::DeserializeOwned;
-use tokio::sync::watch;
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
 use super::NameCache;
 use super::entries::Plan;
@@ -28,19 +27,6 @@ const IDLE_AFTER: Duration = Duration::from_secs(5);
 const CHANGE_DEADLINE_MIN: Duration =
     CACHE_TERM_AT_LEADER.saturating_add(UNWRITTEN_TIMEOUT).saturating_add(Duration::from_secs(2));
 
-/// Lists a question as on its way, until it is dropped.
-pub(crate) struct Asking<'a> {
-    cache: &'a NameCache,
-    question: (u32, Bytes),
-    _end: watch::Sender<()>,
-}
-
-impl Drop for Asking<'_> {
-    fn drop(&mut self) {
-        self.cache.asking.lock().remove(&self.question);
-    }
-}
-
 impl NameCache {
     /// What a name leads to, with no confirmation. So it is only for a call that has just had another answer from this client.
     pub fn find_unconfirmed(&self, place: &Place) -> Option<Answer<Inode>> {
@@ -52,14 +38,11 @@ impl NameCache {
         wire::decode::<Answer<Inode>>(&self.answer(&Credentials::ROOT, &Describe(id).into())?.0).ok()?.ok()
     }
 
-    /// Lists a question, or else gives a way to wait for the same one.
-    fn begin_asking(&self, question: (u32, Bytes)) -> std::result::Result<Asking<'_>, watch::Receiver<()>> {
-        let (_end, ended) = watch::channel(());
-        match self.asking.lock().entry(question.clone()) {
-            Entry::Occupied(earlier) => return Err(earlier.get().clone()),
-            Entry::Vacant(place) => place.insert(ended),
-        };
-        Ok(Asking { cache: self, question, _end })
+    /// The inode that a name leads to, likewise. The directory's lease covers this, so it is known even for a file that has writers
+    /// on other nodes, or a subdirectory that they keep changing, which get no lease themselves.
+    pub fn id_unconfirmed(&self, place: &Place) -> Option<FileId> {
+        let state = self.state.lock();
+        state.entries.id_at(place).filter(|_| !state.suspended.contains(&place.parent))
     }
 }
 
@@ -128,17 +111,6 @@ impl Session {
             .await??)
     }
 
-    /// Lists an open for reading as on its way, or else waits a while for the one that is. The ranks of a job open the same file
-    /// at the same moment, and can share one hold.
-    pub async fn begin_opening(&self, file: FileId) -> Option<Asking<'_>> {
-        let mut earlier = match self.name_cache.begin_asking((u32::MAX, wire::encode(&file))) {
-            Ok(asking) => return Some(asking),
-            Err(earlier) => earlier,
-        };
-        let _has_ended = timeout(self.deadline / 32, earlier.changed()).await;
-        None
-    }
-
     /// A change outlasts a dead holder's term, however short the deadline is, because one dead node must not make the calls
     /// of others fail. Each of these `leaders` begins that wait anew.
     fn deadline_for(&self, request: &Request, leaders: u32) -> Duration {
@@ -178,22 +150,19 @@ impl Session {
         request: &Request,
         origin: Option<&Origin>,
     ) -> Result<Option<Bytes>> {
-        let cache = &self.name_cache;
-        if let Some(reply) = self.confirmed_answer(caller, request).await? {
-            return Ok(Some(reply));
-        }
-        let Some(plan) = cache.state.lock().entries.plan(request) else { return Ok(None) };
-        let encoded = wire::encode(request);
-        // The ranks of a job miss the same name at the same moment. The first fills the cache for the rest.
-        let mut asking =
-            plan.suspended.is_empty().then(|| cache.begin_asking((caller.uid, wire::encode(&plan.wants))));
-        if let Some(Err(earlier)) = &mut asking {
-            let _has_ended = earlier.changed().await;
+        let ask = async {
             if let Some(reply) = self.confirmed_answer(caller, request).await? {
                 return Ok(Some(reply));
             }
+            let Some(plan) = self.name_cache.state.lock().entries.plan(request) else { return Ok(None) };
+            // A lease on a place must be dated after all the callers that will share it: see `InodeLeases::keep_place`.
+            let encoded = wire::encode(&with_serial(request, || self.inode_leases.now()));
+            self.send_cached(caller, CacheErrand::Serve(encoded), plan, origin).await
+        };
+        match sharing_key(caller, request) {
+            Some(key) => self.name_cache.questions.share(key, ask).await,
+            None => ask.await,
         }
-        self.send_cached(caller, CacheErrand::Serve(encoded), plan, origin).await
     }
 
     async fn confirmed_answer(&self, caller: &Credentials, request: &Request) -> Result<Option<Bytes>> {
@@ -278,5 +247,30 @@ impl Session {
                 }
             }
         }
+    }
+}
+
+/// Questions with the same key have the same answer. The ranks of a job ask them at the same moment, and so share one request.
+/// Users do not share, because each one's requests wait in a queue of their own.
+fn sharing_key(caller: &Credentials, request: &Request) -> Option<Bytes> {
+    match request {
+        Request::Describe(_)
+        | Request::Find(_)
+        | Request::FindLeased(_)
+        | Request::List(_)
+        | Request::ListXattrs(_)
+        | Request::ReadLink(_) => Some(wire::encode(&(with_serial(request, Serial::default), caller.uid))),
+        Request::GetXattr(_) => Some(wire::encode(&(request, caller))),
+        _ => None,
+    }
+}
+
+/// The same request, with another serial if it asks for a lease on a directory's place.
+fn with_serial(request: &Request, serial: impl FnOnce() -> Serial) -> Cow<'_, Request> {
+    match request {
+        Request::FindLeased(FindLeased(place, Some(holder))) => {
+            Cow::Owned(FindLeased(place.clone(), Some(Holder { serial: serial(), ..*holder })).into())
+        }
+        _ => Cow::Borrowed(request),
     }
 }

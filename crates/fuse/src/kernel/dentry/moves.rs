@@ -105,7 +105,9 @@ impl Moves {
             return Ok(());
         }
         if let Some(place) = known.confirmed.and(self.client.inode_leases().place(directory.id))
-            && self.client.found_at(place.parent, &place.name).await? == Some(directory.id)
+            // The answer that gave `directory` has just confirmed the cache.
+            && (self.client.name_cache().id_unconfirmed(&place) == Some(directory.id)
+                || self.client.found_at(place.parent, &place.name).await? == Some(directory.id))
             && self.confirm(directory, &place)
         {
             return Ok(());

@@ -1,0 +1,142 @@
+//! The ranks of a job on one node make the same call at the same moment, and share their requests.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
+use std::path::Path;
+use std::sync::mpsc;
+use std::thread;
+
+use harness::{Cluster, Node, wait_until};
+use protocol::meta::Counters;
+
+use super::syscalls::{as_user_in, this_thread};
+use super::{errno, launch, on_both, open, opened_to_users};
+use crate::fixture::meta_link;
+
+const USER: u32 = 61_001;
+const RANKS: usize = 32;
+
+fn set_mode(path: &Path, mode: u32) {
+    fs::set_permissions(path, PermissionsExt::from_mode(mode)).unwrap();
+}
+
+/// A cluster with a directory `job` that belongs to [`USER`].
+fn launch_for_job(flags: &[&str]) -> Cluster {
+    let cluster = opened_to_users(launch(flags));
+    let directory = cluster.mount_points()[0].join("job");
+    fs::create_dir(&directory).unwrap();
+    std::os::unix::fs::chown(directory, Some(USER), Some(USER)).unwrap();
+    cluster
+}
+
+#[derive(Debug)]
+struct Counts(BTreeMap<String, u64>);
+
+impl Counts {
+    fn of(&self, kinds: &[&str]) -> u64 {
+        kinds.iter().filter_map(|&kind| self.0.get(kind)).sum()
+    }
+}
+
+/// How many requests of each kind the leader serves during `work`.
+async fn requests_in<T>(cluster: &Cluster, work: impl FnOnce() -> T) -> (Counts, T) {
+    let before = meta_link(cluster).call(Counters).await.unwrap();
+    let outcome = work();
+    let mut counts = meta_link(cluster).call(Counters).await.unwrap();
+    counts.iter_mut().for_each(|(kind, count)| *count -= before.get(kind).unwrap_or(&0));
+    (Counts(counts), outcome)
+}
+
+/// Has every rank make a call on the first mount, which is paused until all are asleep in the system call with this number.
+fn all_at_once<T: Send>(cluster: &Cluster, number: libc::c_long, call: impl Fn(usize) -> T + Sync) -> Vec<T> {
+    let (call, (started, threads)) = (&call, mpsc::channel());
+    cluster.pause(Node::Mount(0)).unwrap();
+    thread::scope(|scope| {
+        let rank = |rank| {
+            let started = started.clone();
+            let work = move || started.send(this_thread()).map(|()| call(rank)).unwrap();
+            scope.spawn(move || as_user_in(USER, &[], work))
+        };
+        let ranks = Vec::from_iter((0..RANKS).map(rank));
+        for thread in threads.iter().take(RANKS) {
+            let shown = || fs::read_to_string(format!("/proc/{thread}/syscall")).unwrap_or_default();
+            wait_until("a call to begin", || Ok(shown().starts_with(&format!("{number} ")))).unwrap();
+        }
+        cluster.resume(Node::Mount(0));
+        Vec::from_iter(ranks.into_iter().map(|rank| rank.join().unwrap()))
+    })
+}
+
+#[tokio::test]
+async fn as_root_a_rank_that_opens_a_shared_file_after_its_neighbour_needs_no_lookup() {
+    for flags in [&["--trust-clocks"][..], &[]] {
+        let cluster = launch_for_job(flags);
+        let [here, there] = on_both(&cluster, "job/checkpoint");
+        let _open = [&there, &here].map(|path| as_user_in(USER, &[], || open(path)));
+        // The least of several tries, because a directory that has just been changed gets no lease for a moment.
+        let mut lookups = u64::MAX;
+        for _ in 0..100 {
+            let (counts, _) = requests_in(&cluster, || as_user_in(USER, &[], || open(&here))).await;
+            lookups = lookups.min(counts.of(&["FindLeased", "Find"]));
+        }
+        assert_eq!(lookups, 0);
+    }
+}
+
+#[tokio::test]
+async fn as_root_ranks_that_open_one_file_for_writing_commit_one_open() {
+    let cluster = launch_for_job(&[]);
+    let [here, there] = on_both(&cluster, "job/checkpoint");
+    let _elsewhere = as_user_in(USER, &[], || open(&there));
+    let opens = || all_at_once(&cluster, libc::SYS_openat, |_| open(&here));
+    let (counts, _files) = requests_in(&cluster, opens).await;
+    assert_eq!(counts.of(&["Open", "Create"]), 1);
+}
+
+#[test]
+fn as_root_an_open_of_a_file_that_is_open_here_sees_each_change_that_another_mount_has_made() {
+    for flags in [&["--trust-clocks"][..], &[]] {
+        let cluster = launch_for_job(flags);
+        let ([here, there], [_, other]) = (on_both(&cluster, "job/file"), on_both(&cluster, "job/other"));
+        let reopen = || as_user_in(USER, &[], || File::options().write(true).open(&here));
+        for round in 0..20 {
+            let _open = [&there, &here].map(|path| as_user_in(USER, &[], || open(path)));
+            for (mode, refusal) in [(0o400, Some(libc::EACCES)), (0o600, None)] {
+                set_mode(&there, mode);
+                assert_eq!(errno(reopen()), refusal);
+            }
+            // Only the owner may change the mode, and the kernel judges that by what the lookup has told it.
+            for (owner, refusal) in [(USER + 1, Some(libc::EPERM)), (USER, None)] {
+                std::os::unix::fs::chown(&there, Some(owner), None).unwrap();
+                let chmod = || fs::set_permissions(&here, PermissionsExt::from_mode(0o600));
+                assert_eq!(errno(as_user_in(USER, &[], chmod)), refusal);
+            }
+            if round % 2 == 0 {
+                let successor = as_user_in(USER, &[], || open(&other)).metadata().unwrap().ino();
+                fs::rename(&other, &there).unwrap();
+                assert_eq!(reopen().unwrap().metadata().unwrap().ino(), successor);
+            } else {
+                fs::remove_file(&there).unwrap();
+                assert_eq!(errno(reopen()), Some(libc::ENOENT));
+            }
+        }
+    }
+}
+
+#[tokio::test]
+async fn as_root_a_create_in_a_directory_that_another_node_changes_does_not_look_the_directory_up_twice() {
+    let cluster = launch_for_job(&[]);
+    let [here, there] = on_both(&cluster, "job");
+    let directory = File::open(&here).unwrap();
+    let create = |round: usize| {
+        File::create(there.join(format!("theirs.{round}"))).unwrap();
+        let flags = rustix::fs::OFlags::CREATE | rustix::fs::OFlags::WRONLY;
+        rustix::fs::openat(&directory, format!("ours.{round}"), flags, rustix::fs::Mode::RWXU).unwrap();
+    };
+    // The first fills the cache of the root, which has the directory's name.
+    create(0);
+    let (counts, ()) = requests_in(&cluster, || (1..=RANKS).for_each(create)).await;
+    assert_eq!(counts.of(&["Create"]), 2 * RANKS as u64);
+    assert!(counts.of(&["Find"]) <= 2, "{counts:?}");
+}
