@@ -16,6 +16,7 @@ mod cluster;
 mod command;
 mod context;
 mod duties;
+mod fair_queue;
 mod leader;
 mod leader_services;
 mod namespace;

@@ -68,7 +68,7 @@ pub struct Service {
     /// For each [`super::Quorum`], the turn to wait for one.
     pub(super) testifying: [tokio::sync::Mutex<()>; 4],
     /// Keeps each user's proposals of bars as few as that user's other requests.
-    pub(super) raising: link::PerUser,
+    pub(super) raising: crate::fair_queue::FairQueue,
     /// Held by each truncate that must go slowly, because a server is full.
     pub(super) cramped_truncates: tokio::sync::Mutex<()>,
     /// Held while a drain is checked and committed.
@@ -107,7 +107,7 @@ impl Service {
             began: tokio::time::Instant::now(),
             doubting: Default::default(),
             testifying: Default::default(),
-            raising: link::PerUser::new(protocol::namespace::MAX_REQUESTS_PER_USER),
+            raising: Default::default(),
             cramped_truncates: Default::default(),
             draining: Default::default(),
             planning_stops: Default::default(),

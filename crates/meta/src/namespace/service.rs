@@ -2,8 +2,7 @@
 //!
 //! A question costs one linearizable read, a change costs one commit, and a lock costs neither.
 //!
-//! Only a few requests of each user are served at once, and that user's others wait here. So however many one user
-//! sends, another's request has only a few ahead of it in the log.
+//! Users' requests wait in a [`FairQueue`]. So however many one user sends, another's have only a few ahead of them in the log.
 
 mod tools;
 
@@ -13,12 +12,11 @@ use bytes::Bytes;
 use engine::Tables;
 use futures::TryFutureExt;
 use host::Task;
-use link::PerUser;
 use protocol::meta::RequestId;
 use protocol::namespace::{
     Answer, AppendTurnId, BeginLease, CacheErrand, Capacity, Credentials, Exchange, Fence, Inode, LeaseError,
-    MAX_REQUESTS_PER_USER, MakeLeased, Move, Moved, Origin, Place, RaiseBar, Recall, Refusal, RenewLease,
-    Request, Retake, Subject, Term, WriteBarrier,
+    MakeLeased, Move, Moved, Origin, Place, RaiseBar, Recall, Refusal, RenewLease, Request, Retake, Subject,
+    Term, WriteBarrier,
 };
 use protocol::{FileId, Sabotage, sabotaged, wire};
 use serde::Serialize;
@@ -46,6 +44,7 @@ use super::{
     rename, runs, taken_trees, xattr,
 };
 use crate::cluster::Need;
+use crate::fair_queue::FairQueue;
 use crate::{Leader, NotLeader, cluster};
 
 /// A client can open this many files however full the voters are, and whatever others hold open.
@@ -67,7 +66,7 @@ pub struct Service {
     trash: Arc<trash::Evictor>,
     _trash_keeper: Task<Result<(), NotLeader>>,
     surveyor: Arc<quota::Surveyor>,
-    in_progress: PerUser,
+    in_progress: FairQueue,
     /// How many more changes that can take a file id may be proposed, before a new block is needed.
     ids_left: tokio::sync::Mutex<u64>,
     announcements: Announcements,
@@ -163,7 +162,6 @@ impl Service {
             let (leader, cluster) = (leader.clone(), cluster.clone());
             async move { Reviewer { leader: &leader, cluster: &cluster }.run().await }
         });
-        let in_progress = PerUser::new(MAX_REQUESTS_PER_USER);
         Ok(Arc::new(Self {
             order: Arc::new(Order::new(leader.clone())?),
             leader,
@@ -179,7 +177,7 @@ impl Service {
             trash,
             _trash_keeper,
             surveyor: quota::Surveyor::new(measurer),
-            in_progress,
+            in_progress: FairQueue::default(),
             ids_left: Default::default(),
             announcements: Default::default(),
             merges: Default::default(),
