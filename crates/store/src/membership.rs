@@ -55,7 +55,7 @@ enum Phase {
 
 /// A new fact wakes only the peers in so many seats after this one. A fact is sent to every member, so nearly all have it
 /// already, and one that has missed it has several peers that wake it. The others read it when their long poll ends.
-const FACT_FANOUT: usize = 3;
+pub(crate) const FACT_FANOUT: usize = 3;
 
 /// This server in one of its seats.
 pub(crate) struct Member {
@@ -134,6 +134,7 @@ pub(crate) struct Wakers {
     pub(crate) unmarked: Notify,
     pub(crate) demanded: Notify,
     pub(crate) staged: Notify,
+    pub(crate) barred: Notify,
 }
 
 impl Seats {
@@ -310,11 +311,15 @@ impl Member {
         if effects.staged {
             self.term.wakers.staged.notify_one();
         }
+        if effects.barred {
+            self.term.wakers.barred.notify_one();
+        }
         let (own, seats) = (self.shard_id.seat.index(), self.group.code.n());
         for (seat, urgent_news) in self.group.code.seats().zip(&self.term.urgent_news) {
             if effects.news_for.contains(seat) {
                 self.term.news[seat.index()] = effects.head;
-                if effects.records_for.contains(seat) || (seat.index() + seats - own) % seats <= FACT_FANOUT {
+                let is_next = (seat.index() + seats - own) % seats <= FACT_FANOUT;
+                if effects.records_for.contains(seat) || effects.is_urgent && is_next {
                     urgent_news.send_replace(effects.head);
                 }
             }

@@ -493,3 +493,19 @@ fn truncates_that_follow_each_other_without_a_pause_starve_no_change() {
         }
     });
 }
+
+#[test]
+fn a_member_that_has_missed_only_the_end_of_a_bar_soon_takes_writes_again() {
+    crate::site::scenario_without_relays(async |site| {
+        let scene = Scene::set(site).await;
+        let deaf = site.world.node("s0");
+        let miss_the_cut = async {
+            site.world.next_rare("bar complete").await;
+            site.world.cut(&scene.leader, &deaf);
+        };
+        join(miss_the_cut, scene.empty(0)).await.1.unwrap();
+        // Every write now needs the member that the leader cannot reach.
+        site.power_off("s1");
+        timeout(seconds(3), scene.next.write(0, b"new")).await.expect("the bar has lingered").unwrap();
+    });
+}

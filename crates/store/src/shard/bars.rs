@@ -38,6 +38,14 @@ impl Shard<'_, '_> {
         Ok(self.object(file)?.is_barred)
     }
 
+    /// The first of the bars that stand in this shard.
+    pub(crate) fn bars(&self) -> Result<BTreeSet<(FileId, Generation)>> {
+        let all = (object_key(self.shard_id, FileId(0)), 0)
+            ..=(object_key(self.shard_id, FileId(u64::MAX)), u32::MAX);
+        let rows = self.tables.range(BARS, all).take(REPORTED_MAX);
+        rows.map(|row| row.map(|(((_, file), _), (bar, _))| (FileId(file), bar))).collect()
+    }
+
     /// Refuses to acknowledge a bar that would hold nothing back, or that would follow one of an earlier era.
     pub(crate) fn admit_bar(&self, file: FileId, bar: Generation) -> Result<Answer<()>> {
         let key @ (object, _) = self.bar_key(file, bar);
@@ -66,6 +74,7 @@ impl Shard<'_, '_> {
         };
         let logged = self.log_fact(file, fact)?;
         self.tables.put(table, &key, &(bar, logged));
+        self.effects.barred |= !is_lifted;
         Ok(())
     }
 

@@ -9,7 +9,7 @@ use std::ops::{Bound, RangeBounds, RangeInclusive};
 use engine::Tables;
 use layout::MAX_SEATS;
 use protocol::store::{Cursor, LogEntry, RecordCursor};
-use protocol::{Epoch, FileId, Header, Seat, Seats, Version};
+use protocol::{Epoch, FileEvent, FileId, Header, Seat, Seats, Version};
 
 use crate::shard::schema::{
     CURSORS, HealQueue, LEDGERS, LOG, Logged, MissingReason, News, RECORDS, RecordKey, STAGED, UNMARKED,
@@ -265,6 +265,13 @@ impl Shard<'_, '_> {
         self.count(&mut ledger.head.count, true, 1)?;
         self.tables.put(LEDGERS, &self.shard_id, &ledger);
         let is_record = !matches!(news, LogEntry::FileEvent(..));
+        self.effects.is_urgent |= !matches!(
+            news,
+            LogEntry::FileEvent(
+                _,
+                FileEvent::WriteBarrier(_) | FileEvent::Truncation(_) | FileEvent::Lift(..)
+            )
+        );
         for seat in
             (0..MAX_SEATS as u8).map(Seat).filter(|&seat| !holders.contains(seat) && news.concerns(seat))
         {

@@ -98,6 +98,9 @@ pub(crate) struct Effects {
     pub(crate) head: Cursor,
     /// Those of them that may lack a record, and so have something to heal.
     pub(crate) records_for: Seats,
+    /// Whether any of that news is worth waking a peer for. The steps of a truncate are not: see `workers::lingering_bars`.
+    pub(crate) is_urgent: bool,
+    pub(crate) barred: bool,
     pub(crate) arrival: Option<Arrival>,
     /// By how much the fragments of marked narrow records have grown.
     pub(crate) narrow_bytes: i64,

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::{join, join_all};
+use futures::future::{join_all, join3};
 use protocol::cluster::TombstoneCursor;
 use protocol::quorum::{MemberState, Tally, awaits_acceptance, fence_quorum};
 use protocol::store::{Answer, Cursor, Follow, Learn, LogEntry, Page, Refusal, Start};
@@ -19,7 +19,7 @@ use crate::membership::Member;
 use crate::server::Server;
 use crate::shard;
 use crate::shard::{Result, Shard, ShardFlags};
-use crate::workers::handoff;
+use crate::workers::{handoff, lingering_bars};
 
 /// How long a question for news waits for some. Its answer moves the cursor on even if there is none, so
 /// this bounds what a restart has to read. The next question also shows whether the peer can still be reached.
@@ -39,7 +39,8 @@ pub(super) async fn run(context: ShardContext) {
         member.try_unfence(shard);
         member.try_catch_up(shard)
     });
-    join(join_all(context.others().map(|peer| follow(&context, peer))), handoff::run(&context)).await;
+    let following = join_all(context.others().map(|peer| follow(&context, peer)));
+    join3(following, handoff::run(&context), lingering_bars::run(&context)).await;
 }
 
 async fn follow(context: &ShardContext, peer: Seat) {
@@ -82,7 +83,11 @@ pub(super) async fn await_tombstones(context: &ShardContext, tombstones: Tombsto
 }
 
 /// Reads a peer's log to its end. Returns the tombstones that the peer had then.
-async fn read_log(context: &ShardContext, peer: Seat, start: fn(Cursor) -> Start) -> Option<TombstoneCursor> {
+pub(super) async fn read_log(
+    context: &ShardContext,
+    peer: Seat,
+    start: fn(Cursor) -> Start,
+) -> Option<TombstoneCursor> {
     loop {
         let page = read_page(context, peer, start(context.step(|_, shard| shard.cursor(peer)).ok()?)).await?;
         context.step(|_, shard| shard.advance(peer, page.next)).ok()?;

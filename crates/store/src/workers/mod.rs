@@ -10,6 +10,7 @@ mod handoff;
 mod heal;
 mod heartbeat;
 mod intents;
+mod lingering_bars;
 mod make_room;
 mod reclaim;
 mod scrub;
