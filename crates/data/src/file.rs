@@ -507,20 +507,26 @@ impl File {
 
     /// Makes the file at least `size` long, and changes no byte.
     pub async fn extend(&self, size: u64) -> Result<()> {
+        self.extend_from(size).await.map(drop)
+    }
+
+    /// The same, and returns how far the file reached before.
+    pub async fn extend_from(&self, size: u64) -> Result<Reach> {
         if size > MAX_FILE_SIZE {
             return Err(Error::TooLarge);
         }
         let change = self.begin_change()?;
-        if self.reach_past_bars().await?.end >= size {
+        let before = self.reach_past_bars().await?;
+        if before.end >= size {
             self.conclude(change);
-            return Ok(());
+            return Ok(before);
         }
         let mut piece = self.shared.layout.piece_at(size - 1);
         piece.range = piece.range.end + 1..piece.range.end + 1;
         let turn = WriteOrder::default().next(size..size);
         self.store(self.draft(&piece, &[], &BytesMut::with_capacity, turn), change.as_ref()).await?;
         self.conclude(change);
-        Ok(())
+        Ok(before)
     }
 
     /// The size, for a change that depends on it. No truncate whose caller had gone before this call can still alter it.

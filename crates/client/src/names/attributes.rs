@@ -91,7 +91,16 @@ impl Client {
             changes.atime.inspect(|_| self.session().forget_read(id));
             changes.size.into_iter().for_each(|size| self.session().note_truncated(id, size))
         });
-        if needs_writes_first { self.session().around_buffer(id, change).await } else { change.await }
+        if !needs_writes_first {
+            return change.await;
+        }
+        let change = self.session().around_buffer(id, change);
+        if changes.size.is_none() {
+            return change.await;
+        }
+        let is_through_descriptor = matches!(through, Through::Descriptor(_));
+        let key = self.session().truncate_key(self.credentials(), id, changes, is_through_descriptor).await?;
+        Box::pin(self.session().remember_truncate(id, key, change)).await
     }
 
     /// A new mtime must outrank the writes that other clients have buffered. A truncate recalls those under its bar.

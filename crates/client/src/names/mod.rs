@@ -23,7 +23,7 @@ use futures::future::BoxFuture;
 use host::{Host, Task};
 use parking_lot::Mutex;
 use protocol::mounts::JobLoad;
-use protocol::namespace::{Answer, Credentials, Place, Refusal, Request};
+use protocol::namespace::{Answer, Attributes, Credentials, Place, Refusal, Request};
 use protocol::position::SignedPosition;
 use protocol::status::{GetSummary, Status};
 use protocol::wire::Call;
@@ -36,7 +36,7 @@ pub use open::Created;
 pub use publishing::Publication;
 pub use truncate::Movers;
 
-use crate::session::{Session, SharedCalls};
+use crate::session::{Session, SharedCalls, TruncateKey};
 use crate::{Liveness, LockHolder, Measure, MetaLink, NameCache, Options, Paced, Result, Servers};
 
 /// However many of its users want the cluster's status, a client asks no more often than this.
@@ -59,7 +59,9 @@ struct Shared {
     summaries: Paced<Result<Status>>,
     /// The opens that need a commit, by user and file.
     opens: SharedCalls<(u32, FileId), ()>,
-    /// The measures of files that are not open here, likewise. An open [`File`](crate::File) shares its own.
+    /// The opens that empty their files.
+    emptying_opens: SharedCalls<TruncateKey, Attributes>,
+    /// The measures of files that are not open here, by user and file. An open [`File`](crate::File) shares its own.
     measures: SharedCalls<(u32, FileId), Measure>,
 }
 
@@ -93,6 +95,7 @@ impl Client {
                 lock_file: Mutex::default(),
                 summaries: Paced::new(SUMMARY_INTERVAL),
                 opens: SharedCalls::default(),
+                emptying_opens: SharedCalls::default(),
                 measures: SharedCalls::default(),
             }),
             Arc::default(),

@@ -127,7 +127,25 @@ impl Client {
         Ok(self.open_and_empty(id, access).await?.handle)
     }
 
+    /// Ranks that come while a neighbour's truncate is under way share the next one, and then only open the file.
     async fn open_and_empty(&self, id: FileId, access: Access) -> Result<Created> {
+        let emptying = Changes { size: Some(0), ..Changes::default() };
+        let Some(key) = self.session().truncate_key(self.credentials(), id, emptying, false).await? else {
+            return Box::pin(self.commit_emptying_open(id, access)).await;
+        };
+        let mut own = None;
+        let open =
+            async { Ok(own.insert(Box::pin(self.commit_emptying_open(id, access)).await?).attributes) };
+        let attributes = self.0.emptying_opens.share::<Error>(key, open).await?;
+        match own {
+            Some(created) => Ok(created),
+            None => {
+                Ok(Created { handle: Box::pin(self.open_for(id, access)).await?, attributes, existed: true })
+            }
+        }
+    }
+
+    async fn commit_emptying_open(&self, id: FileId, access: Access) -> Result<Created> {
         if self.session().is_locked(id) {
             // A truncate under a lock must be a request of its own, which the lock's release can cancel.
             let handle = self.open_for(id, access).await?;
@@ -147,7 +165,9 @@ impl Client {
         };
         let committed = self.session().around_buffer(id, truncate).await?;
         let attributes = committed.reply.inode.attributes;
-        Ok(Created { handle: self.adopt_or_open(committed, access).await?, attributes, existed: true })
+        let handle = self.adopt_or_open(committed, access).await?;
+        self.session().note_takeover(id);
+        Ok(Created { handle, attributes, existed: true })
     }
 
     /// Opens a regular file, making it if there is none. Any other kind of thing with the name is refused.
@@ -194,6 +214,9 @@ impl Client {
             Err(Error::Refused(Refusal::NotFound)) => Err(Refusal::Lapsed)?,
             adopted => adopted?,
         };
+        if !existed {
+            self.session().note_takeover(handle.id());
+        }
         let attributes = if existed { self.measured(inode).await? } else { inode.attributes };
         Ok(Created { handle, attributes, existed })
     }

@@ -7,13 +7,13 @@ use std::time::Duration;
 
 use protocol::FileId;
 use protocol::namespace::{
-    AwaitCut, BAR_REQUEST_HOLD, Body, Inode, RaiseBar, Refusal, WitnessCut, WriteBarrier,
+    AwaitCut, BAR_REQUEST_HOLD, Body, Changes, Inode, RaiseBar, Refusal, WitnessCut, WriteBarrier,
 };
 use tokio::time::{Instant, timeout};
 
 use super::open::Committed;
 use super::{Client, Through};
-use crate::{Error, Liveness, Result};
+use crate::{Error, Handle, Liveness, Result};
 use data::BAR_GRACE;
 use link::deadline::shortened;
 
@@ -50,6 +50,28 @@ impl Client {
         } else {
             Movers::Any
         })
+    }
+
+    /// For a truncate of an open file whose call has already `waited` at least so long behind others, as for the kernel's lock on
+    /// the inode. Returns true if one of those stands for it, so that it is done.
+    pub async fn join_truncate(
+        &self,
+        id: FileId,
+        changes: Changes,
+        descriptor: Option<&Handle>,
+        waited: Duration,
+    ) -> Result<bool> {
+        let (session, since) = (self.session(), Instant::now() - waited);
+        if !session.has_truncate_since(id, since) {
+            return Ok(false);
+        }
+        let key = session.truncate_key(self.credentials(), id, changes, descriptor.is_some()).await?;
+        if let Some(handle) = descriptor
+            && !handle.may_change_unlocked().await
+        {
+            return Ok(false);
+        }
+        Ok(key.is_some_and(|key| session.was_truncated_since(id, &key, since)))
     }
 
     /// Sends a request that truncates, under a bar, until it is applied or refused for good.

@@ -91,6 +91,11 @@ impl Handle {
 }
 
 impl AppendTurn {
+    /// The descriptor that holds the turn. The turn passes on only once the changes that were made through it are decided.
+    pub(super) fn handle(&self) -> &Handle {
+        &self.handle
+    }
+
     async fn write(&mut self, lease: Option<LeaseId>, bytes: &[u8], sequel: Sequel) -> Result<Option<Reach>> {
         let (turn, began) = (self.handle.clone(), self.asked.take().unwrap_or_else(Instant::now));
         let change = turn.0.watch.begin_change()?;

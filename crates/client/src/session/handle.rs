@@ -213,6 +213,8 @@ impl Handle {
                 is_written_elsewhere: false,
                 may_lack_writes: false,
                 times: None,
+                has_taken_over: false,
+                last_truncate: None,
             }
         });
         if !reservation.in_doubt {

@@ -16,6 +16,7 @@ mod handle;
 mod inode_leases;
 mod job_runs;
 mod keepalive;
+mod lengthening;
 mod lock_table;
 mod locks;
 mod loss_reports;
@@ -29,6 +30,7 @@ mod quota;
 mod regain;
 mod set_id;
 mod shared_calls;
+mod shared_truncates;
 mod spare_holds;
 mod validity;
 mod write_back;
@@ -63,6 +65,7 @@ use permits::{FilePermit, Permits};
 pub use programs::Running;
 pub use quota::Admitted;
 pub(crate) use shared_calls::SharedCalls;
+pub(crate) use shared_truncates::TruncateKey;
 use validity::Moment;
 
 use crate::{File, Liveness, MetaLink, PerUser, Result, Servers};
@@ -170,6 +173,9 @@ struct OpenFile {
     may_lack_writes: bool,
     /// As its latest open found them: see [`atimes`].
     times: Option<protocol::namespace::Attributes>,
+    /// Whether this client has made or truncated it while it has been open.
+    has_taken_over: bool,
+    last_truncate: Option<shared_truncates::LastTruncate>,
 }
 
 /// Names one open of a file on this client.

@@ -28,10 +28,11 @@ pub(crate) enum Step {
     Created(INodeNo),
     /// A file was opened with `O_TRUNC`. The kernel will probe for its capabilities, but send no truncate.
     OpenedTruncated,
-    /// The kernel has asked whether this node has capabilities, as it does before a truncate.
-    Probed(INodeNo),
-    /// The kernel is about to change this node for a program: see [`crate::kernel::size::rollbacks`].
-    Announced(INodeNo),
+    /// The kernel has asked whether this node has capabilities, as it does before a truncate. It asks twice, and takes the inode's
+    /// lock in between. The second step has the time of the first, by which the call had begun.
+    Probed(INodeNo, Option<Instant>),
+    /// The kernel is about to change this node for a program: see [`crate::kernel::size::rollbacks`]. The time is that of `Probed`.
+    Announced(INodeNo, Option<Instant>),
     /// Bytes were copied, and the program will probably ask for more.
     Copied,
     /// A guest said what its next seek is to do.

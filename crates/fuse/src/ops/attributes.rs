@@ -11,6 +11,7 @@ use protocol::guest::Right;
 use crate::caller::last_request::{Caller, Step};
 use crate::failure::{Failure, Result};
 use crate::kernel::leads::is_stat_for_size;
+use crate::kernel::open_files::OpenFile;
 use crate::kernel::size::rollbacks::Origin;
 use crate::kernel::size::state::Holder;
 use crate::nodes::file_of;
@@ -136,18 +137,20 @@ impl Volume {
             Some(size) => self.files.origin_of_truncate(caller, node, size, announced).await?,
             None => Origin::Program,
         };
-        let changed = match (truncated, origin) {
-            (Some(file), Origin::Either(movers)) => {
+        let joined =
+            Box::pin(self.join_truncate(caller, node, changes(wanted), truncated.as_deref())).await?;
+        let came = joined.map_or(came, |(_, since)| since);
+        let changed = match (joined, truncated, origin) {
+            (Some((attributes, _)), ..) => Ok(attributes),
+            (_, Some(file), Origin::Either(movers)) => {
                 self.clear_set_id_unless_root(caller, &file.handle).await?;
                 let set =
                     || file.handle.set_attributes_at_same_size(caller.credentials(), changes(wanted), movers);
                 self.client.despite_late_closes(set).await
             }
-            (Some(file), _) if file.allows(Right::Write) => {
+            (_, Some(file), _) if file.allows(Right::Write) => {
                 self.client
-                    .despite_late_closes(|| {
-                        file.handle.set_attributes_as(caller.credentials(), changes(wanted))
-                    })
+                    .despite_late_closes(|| file.handle.resize_as(caller.credentials(), changes(wanted)))
                     .await
             }
             _ => {
@@ -168,6 +171,30 @@ impl Volume {
         .await;
         self.files.settle_if_blind(caller, node);
         Ok(attributes)
+    }
+
+    /// The kernel takes a file's truncates one at a time. If another rank's has done this one's work while it waited, returns the
+    /// attributes, and a time before that one began. The kernel has [just been sent](crate::kernel::size::resizes) fresh ones.
+    async fn join_truncate(
+        &self,
+        caller: &Caller,
+        node: INodeNo,
+        changes: Changes,
+        file: Option<&OpenFile>,
+    ) -> Result<Option<(Attributes, Instant)>> {
+        let (Some((Step::Announced(announced, Some(since)), _)), Some(size)) =
+            (caller.previous, changes.size)
+        else {
+            return Ok(None);
+        };
+        if announced != node {
+            return Ok(None);
+        }
+        let (client, handle) =
+            (self.client_for(caller), file.filter(|it| it.allows(Right::Write)).map(|it| &it.handle));
+        let is_done = client.join_truncate(file_of(node), changes, handle, since.elapsed()).await;
+        let is_done = is_done.map_err(Failure::of_inode)?;
+        Ok(self.files.inodes.last_sent(node, size).filter(|_| is_done).map(|attributes| (attributes, since)))
     }
 }
 

@@ -42,7 +42,7 @@ impl Volume {
         if name == CAPABILITIES {
             return self.files.probe_capabilities(caller, node, room).await;
         }
-        if let Some((step @ (Step::OpenedTruncated | Step::Probed(_) | Step::Announced(_)), _)) =
+        if let Some((step @ (Step::OpenedTruncated | Step::Probed(..) | Step::Announced(..)), _)) =
             caller.previous
         {
             // A security module may read its label between two steps of one call.

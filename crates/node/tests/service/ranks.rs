@@ -2,9 +2,10 @@
 
 use client::namespace::{Changes, Credentials, OpenOptions, Permissions, ROOT};
 use client::{Client, Handle, MetaLink};
+use futures::FutureExt;
 use futures::future::try_join_all;
 use protocol::meta::Counters;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::site::{Site, scenario, seconds};
 
@@ -88,4 +89,107 @@ fn a_rank_shares_no_answer_that_was_asked_for_before_its_call() {
             () = keep_asking => {}
         }
     });
+}
+
+fn to_size(size: u64) -> Changes {
+    Changes { size: Some(size), ..Changes::default() }
+}
+
+#[test]
+fn ranks_that_open_a_file_to_empty_it_share_their_truncates() {
+    scenario(async |site| {
+        let link = site.cluster(5).await;
+        let ((_writer, handle), client) = (written_elsewhere(site).await, node(site, "a").await);
+        handle.write(0, b"old").await.unwrap();
+        let opens = try_join_all((0..RANKS).map(|_| client.open_truncated(handle.id())));
+        let (counts, handles) = requests_in(&link, ["Open", "AwaitCut"], opens).await;
+        assert_eq!(counts, [2, 2]);
+        assert_eq!(handle.measure().await.unwrap().size, 0);
+        let handles = handles.unwrap();
+        try_join_all(handles.iter().zip(0..).map(|(handle, rank)| handle.write(rank, b"x"))).await.unwrap();
+        assert_eq!(handle.read(0, 100).await.unwrap(), "x".repeat(RANKS));
+    });
+}
+
+#[test]
+fn a_rank_joins_only_a_like_truncate_that_began_after_its_call() {
+    scenario(async |site| {
+        site.cluster(5).await;
+        let ((_writer, elsewhere), client) = (written_elsewhere(site).await, node(site, "a").await);
+        let (id, first) = (elsewhere.id(), client.open(elsewhere.id()).await.unwrap());
+        let (second, before) = (client.open(id).await.unwrap(), Instant::now());
+        sleep(seconds(1)).await;
+        let meanwhile = sleep(seconds(1) / 1000).map(|()| Instant::now());
+        let (truncated, during) = tokio::join!(first.set_attributes(to_size(10)), meanwhile);
+        truncated.unwrap();
+        let joins = async |client: &Client, size, began: Instant| {
+            client.join_truncate(id, to_size(size), Some(&second), began.elapsed()).await.unwrap()
+        };
+        assert!(joins(&client, 10, before).await);
+        assert!(!joins(&client, 10, during).await);
+        assert!(!joins(&client, 11, before).await);
+        assert!(!joins(&client.as_user(Credentials::new(USER + 1, USER, [])), 10, before).await);
+        first.write(20, b"x").await.unwrap();
+        assert!(!joins(&client, 10, before).await);
+    });
+}
+
+/// A new file of the user's that holds "head".
+async fn own_file(site: &Site) -> (Client, Handle) {
+    let client = node(site, "a").await;
+    let (root, permissions) = (client.as_user(Credentials::ROOT), Permissions::new(0o644, USER, USER));
+    let handle = root.create(ROOT, b"f", permissions, OpenOptions::default()).await.unwrap().handle;
+    handle.write(0, b"head").await.unwrap();
+    (client, handle)
+}
+
+/// How many cuts an `ftruncate` makes.
+async fn cuts_to_resize(link: &MetaLink, (client, handle): &(Client, Handle), size: u64) -> u64 {
+    // The mount does this before each, which takes the lease if that can be had.
+    sleep(seconds(2)).await;
+    let before = client.stat(handle.id()).await.unwrap();
+    let resize = handle.resize_as(client.credentials().clone(), to_size(size));
+    let ([cuts], resized) = requests_in(link, ["AwaitCut"], resize).await;
+    let (resized, after) = (resized.unwrap(), client.stat(handle.id()).await.unwrap());
+    assert_eq!((resized.size, after.size, resized.mtime), (size, size, after.mtime));
+    assert!(after.mtime > before.mtime && after.ctime > before.ctime);
+    cuts
+}
+
+#[test]
+fn the_only_writer_lengthens_a_file_with_no_cut() {
+    scenario(async |site| {
+        let link = site.cluster(5).await;
+        let file = own_file(site).await;
+        for (size, cuts) in [(6, 0), (5 << 30, 0), (3, 1), (3, 1), (5, 0)] {
+            assert_eq!(cuts_to_resize(&link, &file, size).await, cuts, "to {size}");
+        }
+        let (id, other) = (file.1.id(), site.client("b").await);
+        drop(file.1);
+        sleep(seconds(2)).await;
+        assert_eq!(other.stat(id).await.unwrap().size, 5);
+        assert_eq!(other.open(id).await.unwrap().read(0, 100).await.unwrap(), "hea\0\0");
+    });
+}
+
+#[test]
+fn a_truncate_that_lengthens_still_covers_the_delayed_write_of_a_dead_process() {
+    for is_remote in [false, true] {
+        scenario(async |site| {
+            let link = site.cluster(5).await;
+            let file = own_file(site).await;
+            let (machine, dying) = match is_remote {
+                true => ("b", site.client("b").await.open(file.1.id()).await.unwrap()),
+                false => ("a", file.1.clone()),
+            };
+            dying.write(0, b"head").await.unwrap();
+            let machine = site.world.node(machine);
+            machine.set_link_delay(seconds(4));
+            assert!(timeout(seconds(1) / 10, dying.write(100, b"late")).await.is_err());
+            machine.set_link_delay(seconds(0));
+            assert_eq!(cuts_to_resize(&link, &file, 6).await, 1);
+            sleep(seconds(30)).await;
+            assert_eq!(file.1.read(0, 200).await.unwrap(), "head\0\0");
+        });
+    }
 }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
-use std::os::unix::fs::{MetadataExt, PermissionsExt};
+use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt};
 use std::path::Path;
 use std::sync::mpsc;
 use std::thread;
@@ -139,4 +139,38 @@ async fn as_root_a_create_in_a_directory_that_another_node_changes_does_not_look
     let (counts, ()) = requests_in(&cluster, || (1..=RANKS).for_each(create)).await;
     assert_eq!(counts.of(&["Create"]), 2 * RANKS as u64);
     assert!(counts.of(&["Find"]) <= 2, "{counts:?}");
+}
+
+#[tokio::test]
+async fn as_root_ranks_that_wait_for_the_inodes_lock_share_an_ftruncate() {
+    let cluster = launch_for_job(&[]);
+    let [here, there] = on_both(&cluster, "job/checkpoint");
+    let [elsewhere, file] = [&there, &here].map(|path| as_user_in(USER, &[], || open(path)));
+    for size in [1 << 30, 1 << 30, 5] {
+        elsewhere.write_all_at(b"beyond", 1 << 30).unwrap();
+        let truncates = || all_at_once(&cluster, libc::SYS_ftruncate, |_| file.set_len(size).unwrap());
+        let (counts, _) = requests_in(&cluster, truncates).await;
+        // A rank shares nothing that began before the mount had heard from it.
+        assert!((1..RANKS as u64).contains(&counts.of(&["AwaitCut"])), "{counts:?}");
+        assert_eq!([&elsewhere, &file].map(|file| file.metadata().unwrap().len()), [size; 2]);
+    }
+    // Calls that follow one another share nothing.
+    elsewhere.write_all_at(b"beyond", 100).unwrap();
+    as_user_in(USER, &[], || file.set_len(5)).unwrap();
+    assert_eq!(elsewhere.metadata().unwrap().len(), 5);
+}
+
+#[tokio::test]
+async fn a_lone_writer_that_lengthens_its_file_before_each_block_makes_no_cut() {
+    let cluster = launch(&[]);
+    let [here, there] = on_both(&cluster, "file");
+    let file = open(&here);
+    let grow = |block: u8| {
+        file.set_len(u64::from(block) * 10 + 10).unwrap();
+        file.write_all_at(&[block; 5], u64::from(block) * 10).unwrap();
+    };
+    let (counts, ()) = requests_in(&cluster, || (0..20).for_each(grow)).await;
+    assert_eq!(counts.of(&["RaiseBar"]), 0);
+    let blocks = (0..20).flat_map(|block| [[block; 5], [0; 5]].concat());
+    assert_eq!(fs::read(there).unwrap(), Vec::from_iter(blocks));
 }

@@ -96,7 +96,9 @@ impl Files {
             Some(number) if number != libc::SYS_truncate && !self.inodes.is_open(node) => {}
             _ if !is_file => {}
             _ if room == 0 => {
-                self.trails.leave(caller, Step::Probed(node));
+                let first =
+                    caller.previous.filter(|(step, _)| matches!(step, Step::Probed(it, _) if *it == node));
+                self.trails.leave(caller, Step::Probed(node, first.map(|(_, when)| when)));
                 return Ok(vec![0]);
             }
             _ => return Err(Errno::ENODATA.into()),
@@ -108,10 +110,11 @@ impl Files {
     pub(crate) async fn note_removal_of_capabilities(&self, caller: &Caller, node: INodeNo) -> Result<()> {
         self.inodes.withdraw_announcement(node);
         self.prepare_resize(caller, node).await?;
-        if matches!(caller.previous, Some((Step::Probed(probed), _)) if probed == node)
+        if let Some((Step::Probed(probed, begun), _)) = caller.previous
+            && probed == node
             && is_removal_by_kernel(caller).await
         {
-            self.trails.leave(caller, Step::Announced(node));
+            self.trails.leave(caller, Step::Announced(node, begun));
         } else if !can_trace_everyone() && self.inodes.is_open(node) {
             let _already_logged = self.announce_by_size(caller, node).await;
         }
@@ -150,7 +153,7 @@ impl Files {
     ) -> Result<Origin> {
         let origin = match (Call::of(caller).await?, caller.previous) {
             (Some(call), _) if call.number == libc::SYS_io_submit => None,
-            (_, Some((Step::Announced(changed), _))) if changed == node => Some(Origin::Program),
+            (_, Some((Step::Announced(changed, _), _))) if changed == node => Some(Origin::Program),
             _ => announced.and_then(|announced| announced.origin_of(size)),
         };
         origin.ok_or_else(|| {
