@@ -3,7 +3,7 @@
 use client::namespace::{Changes, Credentials, OpenOptions, Permissions, ROOT};
 use client::{Client, Handle, MetaLink};
 use futures::FutureExt;
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
 use protocol::meta::Counters;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -192,4 +192,30 @@ fn a_truncate_that_lengthens_still_covers_the_delayed_write_of_a_dead_process() 
             assert_eq!(file.1.read(0, 200).await.unwrap(), "head\0\0");
         });
     }
+}
+
+#[test]
+fn a_users_job_needs_no_more_rounds_of_commits_than_roots() {
+    scenario(async |site| {
+        site.cluster(5).await;
+        let names = Vec::from_iter((0..32).map(|node| format!("n{node}")));
+        let nodes = join_all(names.iter().map(|name| site.client(name))).await;
+        let everyones = Permissions::new(0o777, 0, 0);
+        let directory = nodes[0].mkdir(ROOT, b"job", everyones).await.unwrap().id;
+        site.world.set_steady_delay(seconds(1) / 50);
+        let time_for = async |user: u32| {
+            let user = Credentials::new(user, user, []);
+            let make = async |rank: usize| {
+                let (client, name) =
+                    (nodes[rank % nodes.len()].as_user(user.clone()), format!("{}.{rank}", user.uid));
+                client.mkdir(directory, name.as_bytes(), everyones).await
+            };
+            let began = Instant::now();
+            try_join_all((0..RANKS * nodes.len()).map(make)).await.unwrap();
+            began.elapsed()
+        };
+        let (root, user) = (time_for(0).await, time_for(USER).await);
+        // Simulated time counts round trips here. With 32 requests at a time, the user's job would take 16 rounds of commits.
+        assert!(user < root * 2, "{user:?} against {root:?}");
+    });
 }

@@ -81,7 +81,7 @@ pub const MAX_XATTR: usize = 65536;
 pub const MAX_LINKS: u32 = 65000;
 /// The deepest level at which a directory can lie. The root is at level 0.
 pub const MAX_DEPTH: usize = 256;
-/// The most requests of one user, other than root, that a client sends at once and that the leader serves at once.
+/// The most requests of one user, other than root, that a client sends at once.
 pub const MAX_REQUESTS_PER_USER: usize = 32;
 /// How long the service holds a [`RaiseBar`]. It cannot tell that a caller has died, so a live one asks again.
 pub const BAR_REQUEST_HOLD: std::time::Duration = std::time::Duration::from_secs(2);
