@@ -46,6 +46,7 @@ ancestor each time. The height is an upper bound instead, which falls only when 
 
 The leader serves 32 requests of each user at once. In the test, 32 clients keep 1,024 requests of one user in flight, and another user
 creates files. The median create waited for 33 of the flood's requests. With the limit at the clients alone, it waited for 919.
+[Fair queues](fair-queues.md) have since replaced the fixed limit.
 
 A storage server had one thread for fragments and for its voter. Applying commands on a blocking thread would have left a leader's
 questions there, so the whole metadata service got a runtime of its own.
