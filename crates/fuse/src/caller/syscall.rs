@@ -200,6 +200,12 @@ impl Call {
         }
     }
 
+    /// Whether it is an open that the file's size cannot matter to: write-only, not to append, and with 64-bit offsets.
+    pub(crate) fn opens_only_to_overwrite(&self) -> bool {
+        let flags = self.argument(2) as i32 & (libc::O_ACCMODE | libc::O_APPEND);
+        self.number == libc::SYS_openat && self.word == 8 && flags == libc::O_WRONLY
+    }
+
     pub(crate) fn is_copy(&self) -> bool {
         [libc::SYS_sendfile, libc::SYS_splice, libc::SYS_copy_file_range].contains(&self.number)
     }

@@ -2,7 +2,7 @@
 
 use std::time::Instant;
 
-use client::namespace::{Attributes, Inode, Kind, Permissions, Place, RenameMode, Serial};
+use client::namespace::{Attributes, Body, Inode, Kind, Permissions, Place, RenameMode, Serial};
 use fuser::{Errno, FileType, INodeNo, Mode, Owner, RenameFlags};
 
 use crate::caller::last_request::Caller;
@@ -49,12 +49,13 @@ impl Volume {
                 return Ok(self.found(attributes));
             }
             let (node, began) = (node_of(attributes.id), Instant::now());
-            let measured = match self.files.is_surely_far(node) {
-                true => None,
-                false => {
-                    self.patience.wait_for(&self.recent_users, caller, self.client.measured(inode)).await
-                }
-            };
+            let measured =
+                match self.files.is_surely_far(node) || self.is_measured_later(caller, &inode).await {
+                    true => None,
+                    false => {
+                        self.patience.wait_for(&self.recent_users, caller, self.client.measured(inode)).await
+                    }
+                };
             let Some(measured) = measured else {
                 let kept = self.files.inodes.size(node, |size| size.likely()).flatten();
                 return Ok(Found {
@@ -75,28 +76,46 @@ impl Volume {
         }
     }
 
-    /// Answers the lookup of an `open` with no request to the cluster, if the file is open on this node already.
+    /// Answers the lookup of an `open` with no request to the cluster, if this node has the file open for writing already.
     ///
     /// The kernel holds the directory's lock through the lookup of an `open` with `O_CREAT`. So a node's ranks come here one at a
     /// time, and cannot share a request. A file that other nodes write has no lease, but the directory's lease covers its name.
     ///
     /// The reply repeats the attributes that the kernel has. An `open` does not go by those, because the kernel asks for fresh ones
-    /// once it has released the lock, and the mount makes sure that it takes them [if the file is open](crate::kernel::dentry::modes).
-    /// The exception is `fs.protected_regular`, which compares owners in a sticky directory. Other calls, such as `chmod` and
-    /// `unlink`, are judged by the attributes of their lookup.
+    /// once it has released the lock. The exception is `fs.protected_regular`, which compares owners in a sticky directory. Other
+    /// calls, such as `chmod` and `unlink`, are judged by the attributes of their lookup.
     async fn find_open_file(&self, caller: &Caller, place: &Place) -> Option<Found> {
         let cache = self.client.name_cache();
-        let id = cache.id_unconfirmed(place).filter(|&id| self.files.inodes.is_open(node_of(id)))?;
+        let id = cache.id_unconfirmed(place).filter(|&id| self.size_to_repeat(node_of(id)).is_some())?;
         if caller.is_ours() || cache.describe_unconfirmed(id).is_some() {
             return None;
         }
         Box::pin(Call::soon(caller)).await.ok()?.filter(Call::is_open)?;
         let node = node_of(cache.id_unconfirmed(place).filter(|&now| now == id)?);
-        let size = self.files.inodes.size(node, |size| size.likely())??;
-        let attributes = self.files.inodes.last_sent(node, size)?;
+        let attributes = self.files.inodes.last_sent(node, self.size_to_repeat(node)?)?;
         let is_sticky = self.directories.get(place.parent)?.attributes.mode & libc::S_ISVTX as u16 != 0;
         (attributes.links > 0 && (!is_sticky || attributes.uid == caller.uid))
             .then_some(Found { node, attributes })
+    }
+
+    /// The size that the kernel has, if a reply may repeat that without measuring the file.
+    ///
+    /// Any reply makes the kernel drop those that are on their way to other calls, which may be newer. So it is only for a file that is
+    /// open for writing here. The end of each write does the same, and the mount [allows for that](crate::kernel::dentry::modes).
+    pub(crate) fn size_to_repeat(&self, node: INodeNo) -> Option<u64> {
+        let inodes = &self.files.inodes;
+        inodes
+            .is_open(node)
+            .then(|| inodes.size(node, |size| size.likely().filter(|_| !size.is_set_by_replies())))??
+    }
+
+    /// Whether an `open` is looking up a file that has writers, and that is new to the kernel. The kernel will ask for the size in a
+    /// moment, with no lock held, and until then no other call can be using it.
+    async fn is_measured_later(&self, caller: &Caller, inode: &Inode) -> bool {
+        matches!(&inode.body, Body::File(contents) if contents.closed.is_none())
+            && self.files.inodes.size(node_of(inode.attributes.id), |size| size.likely()).flatten().is_none()
+            && !caller.is_ours()
+            && matches!(Box::pin(Call::soon(caller)).await, Ok(Some(call)) if call.is_open())
     }
 
     /// What a name leads to, and when a directory's lease on its place was asked for.

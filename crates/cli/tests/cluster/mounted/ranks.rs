@@ -9,6 +9,7 @@ use std::thread;
 
 use harness::{Cluster, Node, wait_until};
 use protocol::meta::Counters;
+use rustix::fs::{AtFlags, StatxFlags};
 
 use super::syscalls::{as_user_in, this_thread};
 use super::{errno, launch, on_both, open, opened_to_users};
@@ -82,6 +83,28 @@ async fn as_root_a_rank_that_opens_a_shared_file_after_its_neighbour_needs_no_lo
         }
         assert_eq!(lookups, 0);
     }
+}
+
+#[test]
+fn as_root_a_late_rank_opens_a_shared_file_to_write_it_without_measuring_it() {
+    let cluster = launch(&[]);
+    let [here, there] = on_both(&cluster, "checkpoint");
+    let write_only = |path| File::options().write(true).create(true).truncate(false).open(path).unwrap();
+    let [elsewhere, _neighbour] = [&there, &here].map(write_only);
+    // The kernel shows the size that it keeps to a `statx` that forbids it to ask.
+    let kept_size = |file: &File| {
+        let flags = AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;
+        rustix::fs::statx(file, "", flags, StatxFlags::SIZE).unwrap().stx_size
+    };
+    // A lookup measures the file while the directory has no lease, as just after its change.
+    let is_unmeasured = |size: u64| {
+        elsewhere.write_all_at(b"x", size - 1).unwrap();
+        let late = write_only(&here);
+        let kept = kept_size(&late);
+        assert_eq!(late.metadata().unwrap().len(), size);
+        kept < size
+    };
+    assert!((1..100).any(is_unmeasured));
 }
 
 #[tokio::test]
