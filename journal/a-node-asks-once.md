@@ -18,7 +18,8 @@ Ranks that missed the same name already waited for the first. But they shared it
 | question | kept | not kept |
 |---|---|---|
 | Which answer may a rank share? | One whose request was sent after the rank's own request came. A burst then costs two round trips. | The request that is under way. It may predate a change that the rank knows of. |
-| The kernel holds the directory's lock through the lookup of `O_CREAT`, so those come one at a time. | The name comes from the directory's lease, which covers it even if the file has none. The attributes are those that the kernel has. Only for an `open`, of a file that is open on the node. | The three below. |
+| The kernel holds the directory's lock through the lookup of `O_CREAT`, so those come one at a time. | The name comes from the directory's lease, which covers it even if the file has none. The attributes are those that the kernel has. Only for an `open`, of a file that is open for writing on the node. | The three below. |
+| Does an open measure the file? That waits behind other ranks' writes. | Not in the lookup of a file that is new to the kernel, and not at all for a write-only open beside the node's other writers. This came after the figures below. | Never for a write-only open. Its reply, with an old size, could make the kernel drop a reader's fresh one. |
 | Who opens? | The first rank of each user. The others wait for up to an eighth of the deadline. | A thirty-second, as readers had. That is under 2 s, so after an election every rank would commit its own open. |
 | Is a directory whose ctime has changed still in its place? | Its parent's lease says so. | A `Find`, which cost each create in a shared directory one more request. |
 
@@ -27,7 +28,7 @@ These were considered for the lookups, and not built:
 - **Share any answer from after the system call began,** dating the call by its `GETATTR` of the directory. With trusted clocks the kernel keeps a directory's attributes and sends none, so physical machines would gain nothing.
 - **Lease the inode of a file that has writers.** Closes change it and recall nothing, so a mount would go on measuring a closed file at the servers. A second kind of lease, on the mode and owners alone, avoids that. It would also serve
   mounts that cannot see their callers' system calls, which gain nothing from the kept design here. It needs a change to the protocol.
-- **Repeat the kernel's attributes for every lookup.** The kernel judges `chmod` and sticky directories by the owner that the lookup gave, so a `chown` on another node would be missed. And if the file is not open, an old reply can make the kernel drop a fresh one.
+- **Repeat the kernel's attributes for every lookup.** The kernel judges `chmod` and sticky directories by the owner that the lookup gave, so a `chown` on another node would be missed. And unless the file is open for writing, an old reply can make the kernel drop a fresh one.
 
 ## Figures
 

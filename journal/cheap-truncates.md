@@ -21,7 +21,8 @@ To rule that out, the leader would have to ask every writing node whether it has
 
 An `ftruncate` reaches the mount only once it has the inode's lock, which is too late to show that it overlapped a neighbour's. But the kernel asks for the file's capabilities before it takes that lock, and the mount dates the call by that request.
 
-A first version compared the file's reach and stamp, to see whether the node had written since the shared truncate. It shared nothing at any length but zero, because the next measure raises the reach that the node knows. It now looks at the node's own footprint.
+A first version shared nothing once the node had written the file again, out of caution. That passed a benchmark with a barrier after the truncates. With ranks that write at once, it shared 6 truncates of 128, because nearly always a write came between two of them.
+The rule does not need that condition: the write counts as made after both.
 
 Not built:
 
@@ -38,7 +39,17 @@ Not built:
 | `O_TRUNC` by every rank | 384 | 24 to 31 | 2.70, 3.61, 2.72 | 1.46, 1.07, 1.39 |
 | `ftruncate` by every rank | 384 | 24 | 2.24, 2.09, 2.18 | 0.77, 0.76, 0.82 |
 
-FIGURES
+Those runs have a barrier after the truncates. With none, so that each rank writes at once, 128 ranks on 8 mounts made 11 to 15 truncates in four runs. The last was done after 0.7 to 1.0 s, against 1.6 to 2.3 s when nearly none was shared.
+
+The other two changes, on 32 servers at 16+4, with a file of 4 GiB. Each figure is from one run, and counts packets on the loopback device, idle load included.
+
+| | before | after |
+|---|--:|--:|
+| A real cut, with a pause of 0.4 s after each. Only the wake-ups have changed | 7,352 | 812 |
+| An `ftruncate` that lengthens, by the only writer, 20 in a row | 1,642 | 233 |
+| `fallocate`, for comparison | 140 | 138 |
+
+No test counts the messages of a cut.
 
 ## What is left
 

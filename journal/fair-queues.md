@@ -19,7 +19,8 @@ Bars for truncates had the same limit, and use the same queue.
 
 ## Figures
 
-FIGURES
+On simulated machines with a steady delay of 20 ms, 32 clients made 512 directories at once. Root took 150 ms. With the limit of 32 a user took 1,168 ms, and the test now requires less than twice root's time.
+The rate on real machines was not measured, so the target of 95% of root's rate is not shown. The test of a flood beside another user's creates passes unchanged.
 
 ## What is left
 

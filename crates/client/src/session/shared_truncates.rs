@@ -80,14 +80,11 @@ impl Session {
 
     /// Whether the file's last truncate has this key, and began after `since`.
     ///
-    /// False if this client has written the file after that. Sharing would be correct even then, but a caller would take the
-    /// truncate's length for the size, and forget the failures of writes beyond it.
+    /// The neighbour may have written the file by now, beyond that length too. Those writes count as made after both truncates.
     pub(crate) fn was_truncated_since(&self, id: FileId, key: &TruncateKey, since: Instant) -> bool {
-        self.state.lock().files.get(&id).is_some_and(|open| {
-            open.last_truncate.as_ref().is_some_and(|last| last.key == *key && last.began > since)
-                && open.buffer.is_empty()
-                && open.file.all_written().is_some_and(|own| own.footprint.bytes == 0)
-        })
+        let state = self.state.lock();
+        let last = state.files.get(&id).and_then(|open| open.last_truncate.as_ref());
+        last.is_some_and(|last| last.key == *key && last.began > since)
     }
 }
 

@@ -171,7 +171,9 @@ impl Volume {
             }
         };
         let mut attributes = changed.map_err(Failure::of_inode)?;
-        wanted.size.inspect(|&size| self.files.opens.failed_writes.note_truncated(attributes.id, size));
+        // A write may have failed after the truncate that this one has joined.
+        let cut = wanted.size.filter(|_| joined.is_none());
+        cut.inspect(|&size| self.files.opens.failed_writes.note_truncated(attributes.id, size));
         self.directories.observe(&attributes);
         self.files.inodes.note_rights_set(node, &attributes);
         attributes.size = Box::pin(self.files.size_for_change(

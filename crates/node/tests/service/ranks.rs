@@ -130,7 +130,8 @@ fn a_rank_joins_only_a_like_truncate_that_began_after_its_call() {
         assert!(!joins(&client, 11, before).await);
         assert!(!joins(&client.as_user(Credentials::new(USER + 1, USER, [])), 10, before).await);
         first.write(20, b"x").await.unwrap();
-        assert!(!joins(&client, 10, before).await);
+        assert!(joins(&client, 10, before).await);
+        assert_eq!(elsewhere.measure().await.unwrap().size, 21);
     });
 }
 
