@@ -91,7 +91,16 @@ impl Client {
             changes.atime.inspect(|_| self.session().forget_read(id));
             changes.size.into_iter().for_each(|size| self.session().note_truncated(id, size))
         });
-        if needs_writes_first { self.session().around_buffer(id, change).await } else { change.await }
+        if !needs_writes_first {
+            return change.await;
+        }
+        let change = self.session().around_buffer(id, change);
+        if changes.size.is_none() {
+            return change.await;
+        }
+        let is_through_descriptor = matches!(through, Through::Descriptor(_));
+        let key = self.session().truncate_key(self.credentials(), id, changes, is_through_descriptor).await?;
+        Box::pin(self.session().remember_truncate(id, key, change)).await
     }
 
     /// A new mtime must outrank the writes that other clients have buffered. A truncate recalls those under its bar.
@@ -326,7 +335,14 @@ impl Client {
             return Ok(Some(self.note_written(inode.attributes.id, written, contents.allocation.ceiling)));
         }
         let file = self.file(inode.attributes.id, contents).await?;
-        let measure = Box::pin(self.session().measure(&file)).await?;
+        let measure = Box::pin(self.session().measure(&file));
+        let measure = match self.session().file(file.id()) {
+            Some(_) => measure.await?,
+            None => {
+                let shared = self.0.measures.share((self.credentials().uid, file.id()), measure);
+                Box::pin(self.servers().in_time(shared)).await?
+            }
+        };
         let ceiling = contents.allocation.ceiling.filter(|_| contents.is_at_rest && !file.may_be_suspect());
         Ok(Some(Measure { allocated: measure.allocated.or(ceiling), ..measure }))
     }

@@ -29,6 +29,7 @@ mod old_syncs;
 mod own_mount;
 mod permissions;
 mod posix;
+mod ranks;
 mod read_ahead;
 mod rollbacks;
 mod splices;

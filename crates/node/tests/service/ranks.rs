@@ -1,0 +1,222 @@
+//! The ranks of a job on one node make the same call at the same moment, and share their requests.
+
+use client::namespace::{Changes, Credentials, OpenOptions, Permissions, ROOT};
+use client::{Client, Handle, MetaLink};
+use futures::FutureExt;
+use futures::future::{join_all, try_join_all};
+use protocol::meta::Counters;
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::site::{Site, scenario, seconds};
+
+const USER: u32 = 1000;
+const RANKS: usize = 16;
+
+/// An ordinary user's view of a new client that caches names, as a mount does.
+async fn node(site: &Site, name: &str) -> Client {
+    let client = site.client(name).await;
+    client.name_cache().enable(Box::new(|_| None));
+    sleep(seconds(1)).await;
+    client.as_user(Credentials::new(USER, USER, []))
+}
+
+/// A file `f` of the user's, which a node of its own has open for writing.
+async fn written_elsewhere(site: &Site) -> (Client, Handle) {
+    let (writer, permissions) = (site.client("writer").await, Permissions::new(0o644, USER, USER));
+    let handle = writer.create(ROOT, b"f", permissions, OpenOptions::default()).await.unwrap().handle;
+    (writer, handle)
+}
+
+/// How many requests of each of these kinds the leader serves during `work`.
+async fn requests_in<const N: usize, T>(
+    link: &MetaLink,
+    kinds: [&str; N],
+    work: impl Future<Output = T>,
+) -> ([u64; N], T) {
+    let before = link.call(Counters).await.unwrap();
+    let outcome = work.await;
+    let after = link.call(Counters).await.unwrap();
+    (kinds.map(|kind| after.get(kind).unwrap_or(&0) - before.get(kind).unwrap_or(&0)), outcome)
+}
+
+#[test]
+fn ranks_that_open_a_file_which_has_writers_share_their_lookups_and_one_commit() {
+    scenario(async |site| {
+        let link = site.cluster(5).await;
+        let (_writer, client) = (written_elsewhere(site).await, node(site, "a").await);
+        let lookups = try_join_all((0..RANKS).map(|_| client.lookup(ROOT, b"f")));
+        let (counts, found) = requests_in(&link, ["Find"], lookups).await;
+        assert_eq!(counts, [2]);
+
+        let id = found.unwrap()[0].id;
+        let opens = try_join_all((0..RANKS).map(|_| client.open(id)));
+        let (counts, handles) = requests_in(&link, ["Open", "BeginWriting", "Describe"], opens).await;
+        assert!(matches!(counts, [1, 0, ..=3]), "{counts:?}");
+        assert_eq!(handles.unwrap().len(), RANKS);
+    });
+}
+
+#[test]
+fn a_rank_shares_no_answer_that_was_asked_for_before_its_call() {
+    scenario(async |site| {
+        site.cluster(5).await;
+        let ((writer, handle), client) = (written_elsewhere(site).await, node(site, "a").await);
+        // A reply is then on its way for long enough to be overtaken by the other node's change.
+        site.world
+            .node("a")
+            .set_link_latency(Some(simhost::Latency { usual: 200, ..simhost::Latency::QUICK }));
+        let keep_asking = async {
+            loop {
+                client.stat(handle.id()).await.unwrap();
+            }
+        };
+        let change_and_look = async {
+            for round in 1..20 {
+                sleep(seconds(1) * u32::from(round) / 20).await;
+                let mode = 0o600 + round;
+                writer
+                    .set_attributes(handle.id(), Changes { mode: Some(mode), ..Changes::default() })
+                    .await
+                    .unwrap();
+                handle.write(u64::from(round) - 1, b"x").await.unwrap();
+                let seen = client.stat(handle.id()).await.unwrap();
+                assert_eq!((seen.mode, seen.size), (mode, u64::from(round)));
+            }
+        };
+        tokio::select! {
+            biased;
+            () = change_and_look => {}
+            () = keep_asking => {}
+        }
+    });
+}
+
+fn to_size(size: u64) -> Changes {
+    Changes { size: Some(size), ..Changes::default() }
+}
+
+#[test]
+fn ranks_that_open_a_file_to_empty_it_share_their_truncates() {
+    scenario(async |site| {
+        let link = site.cluster(5).await;
+        let ((_writer, handle), client) = (written_elsewhere(site).await, node(site, "a").await);
+        handle.write(0, b"old").await.unwrap();
+        let opens = try_join_all((0..RANKS).map(|_| client.open_truncated(handle.id())));
+        let (counts, handles) = requests_in(&link, ["Open", "AwaitCut"], opens).await;
+        assert_eq!(counts, [2, 2]);
+        assert_eq!(handle.measure().await.unwrap().size, 0);
+        let handles = handles.unwrap();
+        try_join_all(handles.iter().zip(0..).map(|(handle, rank)| handle.write(rank, b"x"))).await.unwrap();
+        assert_eq!(handle.read(0, 100).await.unwrap(), "x".repeat(RANKS));
+    });
+}
+
+#[test]
+fn a_rank_joins_only_a_like_truncate_that_began_after_its_call() {
+    scenario(async |site| {
+        site.cluster(5).await;
+        let ((_writer, elsewhere), client) = (written_elsewhere(site).await, node(site, "a").await);
+        let (id, first) = (elsewhere.id(), client.open(elsewhere.id()).await.unwrap());
+        let (second, before) = (client.open(id).await.unwrap(), Instant::now());
+        sleep(seconds(1)).await;
+        let meanwhile = sleep(seconds(1) / 1000).map(|()| Instant::now());
+        let (truncated, during) = tokio::join!(first.set_attributes(to_size(10)), meanwhile);
+        truncated.unwrap();
+        let joins = async |client: &Client, size, began: Instant| {
+            client.join_truncate(id, to_size(size), Some(&second), began.elapsed()).await.unwrap()
+        };
+        assert!(joins(&client, 10, before).await);
+        assert!(!joins(&client, 10, during).await);
+        assert!(!joins(&client, 11, before).await);
+        assert!(!joins(&client.as_user(Credentials::new(USER + 1, USER, [])), 10, before).await);
+        first.write(20, b"x").await.unwrap();
+        assert!(joins(&client, 10, before).await);
+        assert_eq!(elsewhere.measure().await.unwrap().size, 21);
+    });
+}
+
+/// A new file of the user's that holds "head".
+async fn own_file(site: &Site) -> (Client, Handle) {
+    let client = node(site, "a").await;
+    let (root, permissions) = (client.as_user(Credentials::ROOT), Permissions::new(0o644, USER, USER));
+    let handle = root.create(ROOT, b"f", permissions, OpenOptions::default()).await.unwrap().handle;
+    handle.write(0, b"head").await.unwrap();
+    (client, handle)
+}
+
+/// How many cuts an `ftruncate` makes.
+async fn cuts_to_resize(link: &MetaLink, (client, handle): &(Client, Handle), size: u64) -> u64 {
+    // The mount does this before each, which takes the lease if that can be had.
+    sleep(seconds(2)).await;
+    let before = client.stat(handle.id()).await.unwrap();
+    let resize = handle.resize_as(client.credentials().clone(), to_size(size));
+    let ([cuts], resized) = requests_in(link, ["AwaitCut"], resize).await;
+    let (resized, after) = (resized.unwrap(), client.stat(handle.id()).await.unwrap());
+    assert_eq!((resized.size, after.size, resized.mtime), (size, size, after.mtime));
+    assert!(after.mtime > before.mtime && after.ctime > before.ctime);
+    cuts
+}
+
+#[test]
+fn the_only_writer_lengthens_a_file_with_no_cut() {
+    scenario(async |site| {
+        let link = site.cluster(5).await;
+        let file = own_file(site).await;
+        for (size, cuts) in [(6, 0), (5 << 30, 0), (3, 1), (3, 1), (5, 0)] {
+            assert_eq!(cuts_to_resize(&link, &file, size).await, cuts, "to {size}");
+        }
+        let (id, other) = (file.1.id(), site.client("b").await);
+        drop(file.1);
+        sleep(seconds(2)).await;
+        assert_eq!(other.stat(id).await.unwrap().size, 5);
+        assert_eq!(other.open(id).await.unwrap().read(0, 100).await.unwrap(), "hea\0\0");
+    });
+}
+
+#[test]
+fn a_truncate_that_lengthens_still_covers_the_delayed_write_of_a_dead_process() {
+    for is_remote in [false, true] {
+        scenario(async |site| {
+            let link = site.cluster(5).await;
+            let file = own_file(site).await;
+            let (machine, dying) = match is_remote {
+                true => ("b", site.client("b").await.open(file.1.id()).await.unwrap()),
+                false => ("a", file.1.clone()),
+            };
+            dying.write(0, b"head").await.unwrap();
+            let machine = site.world.node(machine);
+            machine.set_link_delay(seconds(4));
+            assert!(timeout(seconds(1) / 10, dying.write(100, b"late")).await.is_err());
+            machine.set_link_delay(seconds(0));
+            assert_eq!(cuts_to_resize(&link, &file, 6).await, 1);
+            sleep(seconds(30)).await;
+            assert_eq!(file.1.read(0, 200).await.unwrap(), "head\0\0");
+        });
+    }
+}
+
+#[test]
+fn a_users_job_needs_no_more_rounds_of_commits_than_roots() {
+    scenario(async |site| {
+        site.cluster(5).await;
+        let names = Vec::from_iter((0..32).map(|node| format!("n{node}")));
+        let nodes = join_all(names.iter().map(|name| site.client(name))).await;
+        let everyones = Permissions::new(0o777, 0, 0);
+        let directory = nodes[0].mkdir(ROOT, b"job", everyones).await.unwrap().id;
+        site.world.set_steady_delay(seconds(1) / 50);
+        let time_for = async |user: u32| {
+            let user = Credentials::new(user, user, []);
+            let make = async |rank: usize| {
+                let (client, name) =
+                    (nodes[rank % nodes.len()].as_user(user.clone()), format!("{}.{rank}", user.uid));
+                client.mkdir(directory, name.as_bytes(), everyones).await
+            };
+            let began = Instant::now();
+            try_join_all((0..RANKS * nodes.len()).map(make)).await.unwrap();
+            began.elapsed()
+        };
+        let (root, user) = (time_for(0).await, time_for(USER).await);
+        // Simulated time counts round trips here. With 32 requests at a time, the user's job would take 16 rounds of commits.
+        assert!(user < root * 2, "{user:?} against {root:?}");
+    });
+}
