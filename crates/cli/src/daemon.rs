@@ -48,9 +48,10 @@ pub struct Daemon {
     #[arg(long, value_name = "TIME", value_parser = values::duration)]
     grace: Option<Duration>,
     /// Promise that this virtual machine is never paused with its clocks stopped, so that reads and names need ask fewer
-    /// storage servers. A physical x86 machine trusts its clock anyway
-    #[arg(long)]
-    trust_clocks: bool,
+    /// storage servers. A physical x86 machine trusts its clock anyway: give `no` on a virtual machine that passes for one
+    #[arg(long, value_name = "yes|no", num_args = 0..=1, require_equals = true)]
+    #[arg(default_missing_value = "yes", value_parser = values::yes_or_no)]
+    trust_clocks: Option<bool>,
     #[command(flatten)]
     web: Web,
     #[command(flatten)]
@@ -62,7 +63,7 @@ pub struct Daemon {
 #[derive(clap::Args)]
 pub struct Store {
     /// Its failure domain, such as a rack: servers that may fail together [default: the host that it advertises]
-    #[arg(long, value_name = "NAME")]
+    #[arg(long, value_name = "NAME", value_parser = values::name)]
     domain: Option<String>,
     /// The longest that the scrubber should take to read all that is stored. It reads at least 4 MiB/s [default: 7d]
     #[arg(long, value_name = "TIME", value_parser = values::duration)]
@@ -118,7 +119,7 @@ impl Daemon {
         let Entrance { meta, key } = self.access.resolve()?;
         let mut tuning = Tuning::default();
         tuning.cluster.grace = self.grace.unwrap_or(tuning.cluster.grace);
-        tuning.store.trusts_clock = self.trust_clocks || !host::may_be_frozen();
+        tuning.store.trusts_clock = self.trust_clocks.unwrap_or_else(|| !host::may_be_frozen());
         tuning.cluster.trusts_clock = tuning.store.trusts_clock;
         Ok(Config {
             dir: self.dir.clone(),

@@ -1,5 +1,6 @@
 //! Reads the values of flags as people write them.
 
+use std::path::Path;
 use std::time::Duration;
 
 /// A number of bytes: `47008`, `64KiB`, `1G` or `1GiB+13`. Every multiple is a power of 1024.
@@ -38,6 +39,25 @@ pub fn address(text: &str) -> Result<String, String> {
         }
         _ => Err("write an address as HOST:PORT, such as mds1:7400".to_owned()),
     }
+}
+
+/// `yes` or `no`, or the `true` and `false` that a template may write for them.
+pub fn yes_or_no(text: &str) -> Result<bool, String> {
+    match text.trim().to_lowercase().as_str() {
+        "yes" | "true" => Ok(true),
+        "no" | "false" => Ok(false),
+        _ => Err("write yes or no".to_owned()),
+    }
+}
+
+/// Any text that is not blank, which is what a script gives for a variable that it has not set.
+pub fn name(text: &str) -> Result<String, String> {
+    if is_blank(text.as_ref()) { Err("the name is empty".to_owned()) } else { Ok(text.to_owned()) }
+}
+
+/// Whether a path is empty, or has nothing but spaces.
+pub fn is_blank(path: &Path) -> bool {
+    path.to_str().is_some_and(|text| text.trim().is_empty())
 }
 
 #[cfg(test)]

@@ -1,8 +1,8 @@
 //! A directory of files. Every call that returns no future may block: make it through [`crate::Host::unblock`].
 
-use std::io;
 use std::ops::Range;
 use std::sync::Arc;
+use std::{fmt, io};
 
 use bytes::Bytes;
 use futures::future::{BoxFuture, ready};
@@ -29,6 +29,36 @@ pub struct Space {
     pub free: u64,
 }
 
+/// A property of a drive or file system that puts a node's data at risk. It is displayed with what to do about it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Hazard {
+    /// The drive's physical sectors have this many bytes, which is more than a [`BLOCK`].
+    LargeSectors(usize),
+    /// The file system has refused [`Access::Direct`].
+    NoDirectIo,
+    /// The file system needs free space even to overwrite a block.
+    CopyOnWrite,
+}
+
+impl fmt::Display for Hazard {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::LargeSectors(bytes) => write!(
+                out,
+                "its disk has sectors of {bytes} bytes, so a power cut can tear data that was already synced; use one with \
+                 sectors of {BLOCK} at most"
+            ),
+            Self::NoDirectIo => out.write_str(
+                "its file system refuses O_DIRECT, so writes are slower, and the scrubber may check the page cache instead of \
+                 the disk; use ext4 or XFS",
+            ),
+            Self::CopyOnWrite => out.write_str(
+                "its file system copies on write, so the node can stop while its disk is full; use ext4 or XFS",
+            ),
+        }
+    }
+}
+
 /// A directory that one process owns. Every call goes to the directory that was opened, whatever its path leads to later.
 pub trait Disk: Send + Sync {
     /// Opens a directory inside this one, like [`crate::Host::open_disk`].
@@ -36,6 +66,10 @@ pub trait Disk: Send + Sync {
     /// Whether its path now leads to another directory that is not empty, as when a disk has been mounted over it.
     fn is_displaced(&self) -> bool {
         false
+    }
+    /// What is known to be wrong with its drive or file system. This never blocks.
+    fn hazards(&self) -> Vec<Hazard> {
+        Vec::new()
     }
     /// Opens a file, making it if need be. It survives a power cut once [`Self::sync`] has made its name durable.
     ///

@@ -4,6 +4,7 @@
 //! otherwise tells time only through `tokio::time`, so the simulator can run the same code from a seed.
 
 mod budget;
+mod device;
 mod disk;
 mod elastic;
 pub mod expendable;
@@ -26,7 +27,7 @@ use futures::future::BoxFuture;
 use tokio::io::{AsyncRead, AsyncWrite};
 
 pub use budget::{Budget, Charge};
-pub use disk::{Access, BLOCK, Disk, DiskFile, Space};
+pub use disk::{Access, BLOCK, Disk, DiskFile, Hazard, Space};
 pub use hypervisor::may_be_frozen;
 pub use runner::start_runner;
 pub use stopwatch::Stopwatch;

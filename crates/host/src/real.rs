@@ -7,6 +7,7 @@ use std::ops::{ControlFlow, Range};
 use std::os::fd::AsFd;
 use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock, mpsc};
 use std::thread;
 use std::time::{Duration, SystemTime};
@@ -16,8 +17,7 @@ use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use rustix::fs::{
-    AtFlags, CWD, Dir, FallocateFlags, FileType, Mode, OFlags, StatxFlags, mkdirat, openat, renameat, statat,
-    statx, unlinkat,
+    AtFlags, CWD, Dir, FallocateFlags, FileType, Mode, OFlags, mkdirat, openat, renameat, statat, unlinkat,
 };
 use rustix::io::Errno;
 use rustix::net::sockopt;
@@ -30,7 +30,7 @@ use crate::elastic::Elastic;
 use crate::resolver::Resolver;
 use crate::ring::Ring;
 use crate::window::Windowed;
-use crate::{Access, BLOCK, Disk, DiskFile, Listener, Machine, Space, Stream};
+use crate::{Access, BLOCK, Disk, DiskFile, Hazard, Listener, Machine, Space, Stream, device};
 
 /// How long a connection is idle before the kernel asks whether its peer has vanished.
 const KEEP_ALIVE: Duration = Duration::from_secs(300);
@@ -39,8 +39,6 @@ const KEEP_ALIVE: Duration = Duration::from_secs(300);
 const BACKLOG: i32 = 65_535;
 /// How long a name's address has to answer, before its next address is tried beside it (RFC 8305).
 const NEXT_ADDRESS_DELAY: Duration = Duration::from_millis(250);
-/// The `f_type` of btrfs and of ZFS.
-const COPY_ON_WRITE: [u32; 2] = [0x9123_683e, 0x2fc1_2fc1];
 /// The most threads for the blocking jobs of a runtime that [`Machine::with_own_runtime`] makes.
 const OWN_BLOCKING_THREADS: usize = 8;
 
@@ -185,12 +183,6 @@ impl Machine for Computer {
         }
         let handle = File::open(&path)?;
         check_owner(".", handle.metadata()?.uid())?;
-        if COPY_ON_WRITE.contains(&(rustix::fs::fstatfs(&handle)?.f_type as u32)) {
-            tracing::warn!(
-                directory = %path.display(),
-                "this file system copies on write, so the node can stop while its disk is full; use ext4 or XFS"
-            );
-        }
         Directory::lock(path, handle, &self.runtime)
     }
 }
@@ -225,17 +217,6 @@ async fn connect_to_any(addresses: Vec<SocketAddr>) -> io::Result<TcpStream> {
             () = tokio::time::sleep(NEXT_ADDRESS_DELAY), if waiting.len() > 0 => {}
         }
     }
-}
-
-/// A drive rewrites a sector whole, so with larger ones a power cut could tear blocks that had been synced before.
-fn check_sectors(file: &File) -> io::Result<()> {
-    let sector = statx(file, "", AtFlags::EMPTY_PATH, StatxFlags::DIOALIGN)?.stx_dio_offset_align;
-    if sector as usize > BLOCK {
-        let reason =
-            format!("its disk has sectors of {sector} bytes; use one with sectors of {BLOCK} at most");
-        return Err(io::Error::new(io::ErrorKind::Unsupported, reason));
-    }
-    Ok(())
 }
 
 fn stream(socket: TcpStream, peer: SocketAddr) -> io::Result<Stream> {
@@ -282,12 +263,22 @@ struct Directory {
     runtime: Handle,
     /// Started with the first file that is read directly.
     ring: OnceLock<Option<Ring>>,
+    was_refused_direct_io: AtomicBool,
+    /// Those that were found as it was opened.
+    hazards: Vec<Hazard>,
 }
 
 impl Directory {
     fn lock(path: PathBuf, handle: File, runtime: &Handle) -> io::Result<Arc<dyn Disk>> {
         handle.try_lock()?;
-        Ok(Arc::new(Self { path, handle, runtime: runtime.clone(), ring: OnceLock::new() }))
+        Ok(Arc::new(Self {
+            hazards: device::hazards(&handle),
+            was_refused_direct_io: false.into(),
+            path,
+            handle,
+            runtime: runtime.clone(),
+            ring: OnceLock::new(),
+        }))
     }
 
     fn open_at(&self, name: &str, flags: OFlags) -> io::Result<File> {
@@ -336,13 +327,20 @@ impl Disk for Directory {
             && fs::read_dir(&self.path).is_ok_and(|mut entries| entries.next().is_some())
     }
 
+    fn hazards(&self) -> Vec<Hazard> {
+        let refusal = self.was_refused_direct_io.load(Relaxed).then_some(Hazard::NoDirectIo);
+        self.hazards.iter().copied().chain(refusal).collect()
+    }
+
     fn open_unsynced(&self, name: &str, access: Access) -> io::Result<Arc<dyn DiskFile>> {
         let file =
             self.open_or_make(name, OFlags::RDWR, || self.open_at(name, OFlags::RDWR | OFlags::CREATE))?;
         // A file system that refuses direct I/O is used through the cache.
         let direct = access == Access::Direct && rustix::fs::fcntl_setfl(&file, OFlags::DIRECT).is_ok();
         if direct {
-            check_sectors(&file)?;
+            device::check_alignment(&file)?;
+        } else if access == Access::Direct {
+            self.was_refused_direct_io.store(true, Relaxed);
         }
         let ring = (access == Access::Direct)
             .then(|| self.ring.get_or_init(|| Ring::start(&self.runtime).ok()).clone())
@@ -436,20 +434,8 @@ impl DiskFile for OpenFile {
         Ok(rustix::fs::fallocate(&self.file, flags, range.start, range.end - range.start)?)
     }
 
-    /// XFS and ext4 lengthen a file only once a direct write has completed, and their journals flush the disk's cache before
-    /// they commit that. For ext4 it depends on the options: see [`orders_data_before_commits`].
     fn stores_data_before_length(&self) -> bool {
-        const XFS: rustix::fs::FsWord = 0x5846_5342;
-        let is_ordered_ext4 = || {
-            let device = self.file.metadata()?.dev();
-            let (major, minor) = (rustix::fs::major(device), rustix::fs::minor(device));
-            let link = fs::read_link(format!("/sys/dev/block/{major}:{minor}"))?;
-            let options =
-                Path::new("/proc/fs/ext4").join(link.file_name().unwrap_or_default()).join("options");
-            fs::read_to_string(options).map(|options| orders_data_before_commits(&options))
-        };
-        let is_xfs = rustix::fs::fstatfs(&*self.file).is_ok_and(|stats| stats.f_type == XFS);
-        self.direct && (is_xfs || is_ordered_ext4().unwrap_or(false))
+        self.direct && device::stores_data_before_length(&self.file)
     }
 
     fn born(&self) -> Option<u64> {
@@ -462,45 +448,9 @@ impl DiskFile for OpenFile {
     }
 }
 
-/// Whether an ext4 with these options, one on each line, flushes a file's data before it commits the file's length.
-///
-/// Only the default mode is trusted. With no journal there is no `data=` line, and `journal_async_commit`, which lets a commit
-/// overtake the flush, cannot be combined with this mode.
-fn orders_data_before_commits(options: &str) -> bool {
-    ["data=ordered", "barrier"].iter().all(|wanted| options.lines().any(|option| option == *wanted))
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    /// Each `mount` is in a namespace of its own, which ends with the shell when its input is closed.
-    #[tokio::test]
-    async fn as_root_only_ext4_in_its_default_mode_is_trusted_to_store_data_before_length() {
-        use std::io::BufRead;
-        use std::process::{Command, Stdio};
-
-        let script = r#"truncate -s 32M image; mkfs.ext4 -q -O "$1" image; mkdir top
-            mount -o "loop,$2" image top; echo ready; read -r _"#;
-        for (features, options, is_trusted) in [
-            ("has_journal", "defaults", true),
-            ("^has_journal", "defaults", false),
-            ("has_journal", "data=writeback,journal_async_commit", false),
-            ("has_journal", "nobarrier", false),
-        ] {
-            let scratch = tempfile::tempdir().unwrap();
-            let mut shell = Command::new("unshare");
-            shell.args(["--mount", "sh", "-ec", script, "sh", features, options]).current_dir(&scratch);
-            let mut shell = shell.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
-            let said = io::BufReader::new(shell.stdout.take().unwrap()).lines().next();
-            assert_eq!(said.unwrap().unwrap(), "ready");
-            let disk =
-                Computer::new().open_disk(format!("/proc/{}/cwd/top/node", shell.id()).as_ref()).unwrap();
-            let verdict = disk.open("log", Access::Direct).unwrap().stores_data_before_length();
-            shell.wait().unwrap();
-            assert_eq!(verdict, is_trusted, "{features}, {options}");
-        }
-    }
 
     #[tokio::test]
     async fn a_caller_that_resets_before_it_is_accepted_is_no_failure_of_the_port() {

@@ -14,12 +14,13 @@ use tokio::sync::{oneshot, watch};
 use tokio::time::sleep;
 use transport::{Endpoint, Service};
 
+use crate::anchors::AnchorFolder;
 use crate::folders::Folders;
 use crate::identity::{Home, note_refusal};
 use crate::own_runtime::handle_on;
 use crate::supervisor::{Keeper, StoreHandler};
 use crate::upgrade::{self, Outdated};
-use crate::{Config, Counters, Error, RECORDS, Role, VOTER, anchors, faults};
+use crate::{Config, Counters, Error, RECORDS, Role, VOTER, faults};
 
 /// The pause after the identity could not be written.
 const RETRY: Duration = Duration::from_secs(2);
@@ -51,8 +52,8 @@ impl Daemon {
         let link = link(host, &config, &home);
         let domain = host_of(&config.advertise);
         let migrations = upgrade::enable(&mut config.tuning);
-        anchors::enable(host, &mut config, home.identity().server).await;
-        Self::start(host, config, home, link, domain, watch::channel(None).1, migrations).await
+        let anchors = AnchorFolder::enable(host, &mut config, home.identity().server).await;
+        Self::start(host, config, (home, anchors), link, domain, watch::channel(None).1, migrations).await
     }
 
     /// Starts a storage server: a new one, if its directory is empty. Without a `domain`, its failure domain is the
@@ -65,7 +66,7 @@ impl Daemon {
         let (refusals, refused) = watch::channel(None);
         let mut config = config;
         let migrations = upgrade::enable(&mut config.tuning);
-        anchors::enable(host, &mut config, home.identity().server).await;
+        let anchors = AnchorFolder::enable(host, &mut config, home.identity().server).await;
         let store = store::Config {
             dir: config.dir.join(RECORDS),
             server: home.identity().server,
@@ -79,7 +80,7 @@ impl Daemon {
             meta: link.clone(),
             tuning: config.tuning.store.clone(),
         };
-        let daemon = Self::start(host, config, home, link, domain, refused, migrations).await?;
+        let daemon = Self::start(host, config, (home, anchors), link, domain, refused, migrations).await?;
         // Only with the port its own may it register, for that displaces whoever had its address.
         match Keeper::start(&daemon.folders.host(host), store, daemon.door.clone()).await {
             Ok(keeper) => Ok(Self { keeper: Some(keeper), ..daemon }),
@@ -94,7 +95,7 @@ impl Daemon {
     async fn start(
         host: &Host,
         config: Config,
-        home: Home,
+        (home, anchors): (Home, AnchorFolder),
         link: MetaLink,
         domain: String,
         refused: watch::Receiver<Option<AddressError>>,
@@ -136,17 +137,12 @@ impl Daemon {
             }
         };
         tracing::info!(%id, "{role} listening on {}", config.listen);
-        let (records, voter) = (door.fault.subscribe(), meta.voter_fault());
-        let (address, backups) = (config.advertise.clone(), folders.backups_fault.subscribe());
-        let _fault_reports = host.spawn(faults::report(
-            link.clone(),
-            address,
-            config.dir,
-            records,
-            voter,
-            backups,
-            migrations,
-        ));
+        let faults = [door.fault.subscribe(), meta.voter_fault(), folders.backups_fault.subscribe()];
+        let folder_warnings = folders.warnings();
+        let warnings = move || anchors.warning().into_iter().chain(folder_warnings()).collect();
+        let (address, dir) = (config.advertise.clone(), config.dir);
+        let _fault_reports =
+            host.spawn(faults::report(link.clone(), address, dir, faults, migrations, warnings));
         let displaced = host.spawn(Folders::watch(Arc::downgrade(&folders), host.clone()));
         let duplicated = host.spawn(await_duplicate(host.clone(), Arc::downgrade(&home.disk()), refused));
         let (stop_scribe, stop) = oneshot::channel();

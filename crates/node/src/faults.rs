@@ -1,5 +1,5 @@
-//! Tells the leader why this node's records, voter or backups cannot be opened, or how far they are migrated, so that
-//! `stripeline status` can show it.
+//! Tells the leader why this node's records, voter or backups cannot be opened, how far they are migrated, and which
+//! safeguards it lacks, so that `stripeline status` can show it.
 
 use std::path::PathBuf;
 
@@ -18,12 +18,11 @@ pub(crate) async fn report(
     link: MetaLink,
     address: String,
     dir: PathBuf,
-    mut records: Fault,
-    mut voter: Fault,
-    mut backups: Fault,
+    [mut records, mut voter, mut backups]: [Fault; 3],
     mut migrations: watch::Receiver<Progress>,
+    current_warnings: impl Fn() -> Vec<String>,
 ) {
-    let mut is_shown = false;
+    let (mut is_shown, mut logged) = (false, Vec::new());
     loop {
         let describe = |(name, fault): (&str, &mut Fault)| {
             let why = fault.borrow_and_update().clone()?;
@@ -34,9 +33,12 @@ pub(crate) async fn report(
             .filter_map(describe)
             .chain(migrations.borrow_and_update().values().map(|news| format!("is {news}")))
             .collect();
-        let was_shown = std::mem::replace(&mut is_shown, !faults.is_empty());
+        let warnings = current_warnings();
+        warnings.iter().filter(|it| !logged.contains(*it)).for_each(|it| tracing::warn!("this node {it}"));
+        logged.clone_from(&warnings);
+        let was_shown = std::mem::replace(&mut is_shown, !faults.is_empty() || !warnings.is_empty());
         if (is_shown || was_shown)
-            && let Err(error) = link.call(ReportFaults { address: address.clone(), faults }).await
+            && let Err(error) = link.call(ReportFaults { address: address.clone(), faults, warnings }).await
         {
             tracing::debug!(%error, "cannot report the state of the directory");
         }
@@ -46,8 +48,7 @@ pub(crate) async fn report(
             Ok(()) = voter.changed() => {}
             Ok(()) = backups.changed() => {}
             Ok(()) = migrations.changed() => {}
-            () = sleep(ReportFaults::EVERY), if is_shown => {}
-            else => return,
+            () = sleep(ReportFaults::EVERY) => {}
         }
     }
 }

@@ -116,6 +116,8 @@ pub(crate) struct Folders {
     folders: [(&'static str, Mutex<Option<Held>>); 3],
     /// Why the backups cannot be used. The store and the voter report on their own folders.
     pub backups_fault: watch::Sender<Option<String>>,
+    /// Kept apart from the folders, whose locks are held during disk I/O.
+    warnings: watch::Sender<Vec<String>>,
 }
 
 #[derive(Clone)]
@@ -140,6 +142,7 @@ impl Folders {
             directory,
             folders,
             backups_fault: watch::Sender::new(None),
+            warnings: watch::Sender::default(),
         })
     }
 
@@ -150,6 +153,26 @@ impl Folders {
             let folders = folders.upgrade().ok_or_else(|| io::Error::other("the node has stopped"))?;
             Ok(Arc::new(Contents(folders.open(path)?)))
         })
+    }
+
+    /// A way to ask what is wrong with the drives and file systems that the records and the voter are on.
+    pub fn warnings(&self) -> impl Fn() -> Vec<String> + use<> {
+        let warnings = self.warnings.subscribe();
+        move || warnings.borrow().clone()
+    }
+
+    /// A hazard that both folders have is named once, since they are usually on one disk.
+    fn find_warnings(&self) -> Vec<String> {
+        let (mut seen, mut warnings) = (Vec::new(), Vec::new());
+        for (name, held) in self.folders.iter().filter(|(name, _)| *name != BACKUPS) {
+            for hazard in held.lock().iter().flat_map(|held| held.disk.hazards()) {
+                if !seen.contains(&hazard) {
+                    seen.push(hazard);
+                    warnings.push(format!("is at risk in {}: {hazard}", self.dir.join(name).display()));
+                }
+            }
+        }
+        warnings
     }
 
     fn cluster(&self) -> Option<ClusterId> {
@@ -186,6 +209,7 @@ impl Folders {
 
     /// Names the file system in each folder once it is known. Returns the path of any directory that is displaced.
     fn tend(&self) -> Option<PathBuf> {
+        self.warnings.send_replace(self.find_warnings());
         if self.home.is_displaced() {
             return Some(self.dir.clone());
         }

@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use engine::DISK_VERSION;
-use host::{Access, Disk, Host};
+use host::{Access, Disk, Hazard, Host};
 use protocol::meta::{AddressError, Directory, Edition, Process};
 use protocol::{ProcessId, ServerId, Timestamp, wire};
 use serde::de::DeserializeOwned;
@@ -101,6 +101,7 @@ impl Home {
             Some(Copy::Intact(identity)) => identity.clone(),
             Some(&Copy::OtherFormat(found)) => return Err(Error::OtherFormat { dir, found }),
             _ if copies.is_empty() && !has_records(&*disk, role).map_err(trouble)? => {
+                check_sectors(&*disk).map_err(trouble)?;
                 Identity { role, server: ServerId(host.random()), directory: None, address: None }
             }
             _ => return Err(Error::Nameless(dir)),
@@ -155,6 +156,15 @@ impl Home {
             self.led_since = since;
         }
         Ok(())
+    }
+}
+
+/// Keeps a new node off a drive that can tear synced blocks. A node that already has data there must still open it, and
+/// `status` names it instead.
+fn check_sectors(disk: &dyn Disk) -> io::Result<()> {
+    match disk.hazards().into_iter().find(|hazard| matches!(hazard, Hazard::LargeSectors(_))) {
+        Some(hazard) => Err(io::Error::new(io::ErrorKind::Unsupported, hazard.to_string())),
+        None => Ok(()),
     }
 }
 

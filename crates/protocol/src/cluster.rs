@@ -484,6 +484,8 @@ pub struct ReportFaults {
     pub address: String,
     /// Each says what cannot be used, and why.
     pub faults: Vec<String>,
+    /// Each says which safeguard the node has to run without, and why. They too are repeated for as long as they last.
+    pub warnings: Vec<String>,
 }
 
 impl ReportFaults {

@@ -23,6 +23,7 @@ use std::sync::Arc;
 use std::{fmt, io};
 
 use host::{Access, Disk};
+use parking_lot::Mutex;
 use protocol::{Sabotage, sabotaged};
 
 use crate::disk::directory::Directory;
@@ -38,7 +39,10 @@ const OUT_OF_REACH: u64 = 1 << 62;
 ///
 /// The anchor of an engine that has been erased stays, because a copy of that engine may yet be put back.
 #[derive(Clone)]
-pub struct Anchors(pub Arc<dyn Disk>);
+pub struct Anchors {
+    disk: Arc<dyn Disk>,
+    failure: Arc<Mutex<Option<String>>>,
+}
 
 impl fmt::Debug for Anchors {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -63,6 +67,16 @@ pub enum OldCopy {
 }
 
 impl Anchors {
+    /// Keeps them in this directory.
+    pub fn new(disk: Arc<dyn Disk>) -> Self {
+        Self { disk, failure: Arc::default() }
+    }
+
+    /// Why the latest attempt to write an anchor failed, if it did.
+    pub fn failure(&self) -> Option<String> {
+        self.failure.lock().clone()
+    }
+
     /// Judges an engine whose log ends at `end`. It changes nothing. What cannot be read is no evidence.
     pub(crate) fn judge(&self, directory: &Directory, identity: Identity, end: Lsn) -> Option<OldCopy> {
         let furthest = self.furthest(directory, identity);
@@ -80,18 +94,18 @@ impl Anchors {
 
     /// How far the log of a current directory must reach.
     fn furthest(&self, directory: &Directory, identity: Identity) -> Result<Option<u64>> {
-        let (names, noted) = (self.0.list()?, positions(&directory.list()?, SCAR_NOTE));
+        let (names, noted) = (self.disk.list()?, positions(&directory.list()?, SCAR_NOTE));
         let scars = positions(&names, &scar_prefix(identity)).into_iter().filter(|at| !noted.contains(at));
         Ok(scars.chain(positions(&names, &prefix(identity))).max())
     }
 
     /// Anchors an engine that has just opened, whose log ends at `end`. If it has gone back, that must be on its disk already.
     pub(crate) fn begin(&self, directory: &Directory, identity: Identity, end: Lsn) -> Result<()> {
-        let (names, scar) = (self.0.list()?, scar_prefix(identity));
+        let (names, scar) = (self.disk.list()?, scar_prefix(identity));
         let all = [positions(&names, &prefix(identity)), positions(&names, &scar)].concat();
         for ahead in all.into_iter().filter(|&at| at > end.0) {
-            self.0.open(&format!("{scar}{ahead}"), Access::Cached)?;
-            self.0.sync()?;
+            self.disk.open(&format!("{scar}{ahead}"), Access::Cached)?;
+            self.disk.sync()?;
             directory.file(&format!("{SCAR_NOTE}{ahead}"), Access::Cached)?;
             directory.sync()?;
         }
@@ -103,24 +117,31 @@ impl Anchors {
         for at in positions(&directory.list()?, SCAR_NOTE).into_iter().filter(|&at| at < OUT_OF_REACH) {
             directory.file(&format!("{SCAR_NOTE}{}", OUT_OF_REACH + at), Access::Cached)?;
             directory.sync()?;
-            self.0.open(&format!("{}{}", scar_prefix(identity), OUT_OF_REACH + at), Access::Cached)?;
-            self.0.sync()?;
+            self.disk.open(&format!("{}{}", scar_prefix(identity), OUT_OF_REACH + at), Access::Cached)?;
+            self.disk.sync()?;
         }
         Ok(())
     }
 
-    /// Moves the anchor, durably. An engine has several only if someone has copied one directory over another.
+    /// Moves the anchor, durably.
     pub(crate) fn set(&self, identity: Identity, lsn: Lsn) -> io::Result<()> {
+        let outcome = self.replace_all(identity, lsn);
+        *self.failure.lock() = outcome.as_ref().err().map(io::Error::to_string);
+        outcome
+    }
+
+    /// An engine has several anchors only if someone has copied one directory over another.
+    fn replace_all(&self, identity: Identity, lsn: Lsn) -> io::Result<()> {
         let (mut old, name) =
-            (positions(&self.0.list()?, &prefix(identity)), |at: u64| format!("{}{at}", prefix(identity)));
+            (positions(&self.disk.list()?, &prefix(identity)), |at: u64| format!("{}{at}", prefix(identity)));
         if !old.contains(&lsn.0) {
             match old.pop() {
-                Some(at) => self.0.rename(&name(at), &name(lsn.0))?,
-                None => drop(self.0.open(&name(lsn.0), Access::Cached)?),
+                Some(at) => self.disk.rename(&name(at), &name(lsn.0))?,
+                None => drop(self.disk.open(&name(lsn.0), Access::Cached)?),
             }
         }
-        old.into_iter().filter(|&at| at != lsn.0).try_for_each(|at| self.0.remove(&name(at)))?;
-        self.0.sync()
+        old.into_iter().filter(|&at| at != lsn.0).try_for_each(|at| self.disk.remove(&name(at)))?;
+        self.disk.sync()
     }
 }
 

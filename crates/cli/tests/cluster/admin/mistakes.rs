@@ -28,7 +28,7 @@ fn copy_directory(cluster: &Cluster, node: Node, number: usize) {
     cluster.resume(node);
 }
 
-fn has_finding(status: &Value, words: &[&str]) -> bool {
+pub(super) fn has_finding(status: &Value, words: &[&str]) -> bool {
     let mut findings = status["findings"].as_array().unwrap().iter().filter_map(Value::as_str);
     findings.any(|finding| words.iter().all(|word| finding.contains(word)))
 }
@@ -49,6 +49,14 @@ fn servers_on_one_host_are_one_failure_domain_and_format_says_what_it_chose() {
     let printed = cluster.run(&["format", "--servers", "12"]).unwrap();
     assert!(printed.contains("Code 2+2 over 4 failure domains") && printed.contains("survives"), "{printed}");
     assert!(printed.contains("the loss of a rack"), "{printed}");
+}
+
+#[test]
+fn a_blank_domain_is_refused() {
+    let cluster = Cluster::scratch(BINARY, Plan::servers(0)).unwrap();
+    for blank in ["", " "] {
+        assert_refused(by_hand(&cluster, "store", 0).args(["--domain", blank]), 2, "the name is empty");
+    }
 }
 
 #[test]

@@ -1,6 +1,7 @@
 //! An administrator grows, shrinks, watches and checks a cluster while jobs run.
 
 mod checking;
+mod hazards;
 mod maintenance;
 mod mistakes;
 mod resizing;

@@ -170,7 +170,7 @@ pub fn of(status: &Status, survey: &ClusterSnapshot, laggards: &Laggards) -> Vec
     findings
 }
 
-fn first_few(mut sentences: impl Iterator<Item = String>) -> Vec<String> {
+pub(super) fn first_few(mut sentences: impl Iterator<Item = String>) -> Vec<String> {
     let mut few = Vec::from_iter(sentences.by_ref().take(MOST_NAMED));
     few.extend(
         Some(sentences.count()).filter(|&more| more > 0).map(|more| format!("and {more} more likewise")),

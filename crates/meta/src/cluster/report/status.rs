@@ -163,6 +163,8 @@ pub fn describe(
         status.findings.push("capabilities are switched off; `stripeline capabilities on` ends that".into());
     }
     status.findings.extend(chronicle.refused.findings());
+    // A mistake in a site's configuration is usually on all its nodes.
+    status.findings.extend(findings::first_few(chronicle.faults.warnings()));
     if let Some(finding) = crate::cluster::suspicion::finding(survey) {
         status.findings.insert(0, finding);
         status.health = status.health.max(Health::Degraded);
