@@ -131,13 +131,19 @@ impl Config {
                     "{name}, line {line}: {space:?} only looks like a space; type the line again"
                 ));
             }
+            if text.lines().nth(line - 1).is_some_and(|line| line.trim_start().starts_with("```")) {
+                return Usage(format!("{name}, line {line}: this is a Markdown code fence; delete the line"));
+            }
             Usage(format!("{name}, line {line}: {}; {CONFIG_FORM}", error.message().trim()))
         })?;
         let check = |text| values::address(text).map_err(|why| Usage(format!("{name}: {text:?}: {why}")));
         let meta =
             config.meta.iter().flat_map(|list| list.split(',')).map(check).collect::<Result<_, _>>()?;
-        // A relative path starts at the config file, so that the two can move together.
-        let key = config.key.map(|key| path.parent().unwrap_or(path).join(key));
+        // A relative path starts at the config file, so that the two can move together. A blank one names no key.
+        let key = config
+            .key
+            .filter(|key| !values::is_blank(key))
+            .map(|key| path.parent().unwrap_or(path).join(key));
         Ok(Config { meta, key, ..config })
     }
 }
@@ -153,4 +159,17 @@ fn a_no_break_space_from_a_web_page_is_named() {
     let error =
         Config::parse("config".as_ref(), "meta = []\nkey =\u{a0}'key'").err().expect("TOML forbids it");
     assert!(error.to_string().contains(r"line 2: '\u{a0}' only looks like a space"), "{error}");
+}
+
+#[test]
+fn a_blank_key_is_not_taken_for_the_config_files_directory() {
+    for text in ["key = ''", "key = ' '"] {
+        assert_eq!(Config::parse("/etc/config".as_ref(), text).expect("it is valid").key, None);
+    }
+}
+
+#[test]
+fn a_pasted_code_fence_is_named() {
+    let error = Config::parse("config".as_ref(), "```toml\nmeta = []\n```").err().expect("it is no TOML");
+    assert!(error.to_string().contains("line 1: this is a Markdown code fence"), "{error}");
 }

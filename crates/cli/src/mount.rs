@@ -10,8 +10,8 @@ use client::{Client, MetaError};
 use crate::access::{Access, Entrance};
 use crate::gap_file::{self, GapFile};
 use crate::process::{self, Threads};
-use crate::values;
 use crate::web::Web;
+use crate::{Usage, values};
 
 const RETRY: Duration = Duration::from_millis(500);
 
@@ -70,9 +70,11 @@ pub struct Mount {
     #[arg(long)]
     no_read_ahead: bool,
     /// Answer reads from read-ahead and from write buffers without asking a server, which is faster for small calls. A
-    /// physical x86 machine does so anyway. Not for a virtual machine that may be paused with its clocks stopped
-    #[arg(long)]
-    trust_clocks: bool,
+    /// physical x86 machine does so anyway. Not for a virtual machine that may be paused with its clocks stopped: give
+    /// `no` if one passes for physical
+    #[arg(long, value_name = "yes|no", num_args = 0..=1, require_equals = true)]
+    #[arg(default_missing_value = "yes", value_parser = values::yes_or_no)]
+    trust_clocks: Option<bool>,
     /// Start a new session once mounted. For the mount helper: until then, an automounter must see its own process group
     #[arg(long, hide = true)]
     setsid: bool,
@@ -100,6 +102,11 @@ impl Mount {
         self.read_only |= config.read_only;
         self.root_squash |= config.root_squash;
         self.subdir = self.subdir.or(config.subdir);
+        // A template with an unset variable gives this, and the whole file system is the last thing that it can have meant.
+        if self.subdir.as_deref().is_some_and(values::is_blank) {
+            let advice = "name a directory, or write \"/\" to mount the whole file system";
+            return Err(Usage(format!("`subdir` is empty, in the config file or as a flag; {advice}")).into());
+        }
         self.threads.serve_elastically(usual_threads(), async |host| {
             let mut terminated = pin!(process::termination()?);
             let site = self.web.listen().await?;
@@ -133,7 +140,7 @@ impl Mount {
             buffered,
             disjoint,
             read_only: self.read_only,
-            trusts_clocks: self.trust_clocks || !host::may_be_frozen(),
+            trusts_clocks: self.trust_clocks.unwrap_or_else(|| !host::may_be_frozen()),
             mount: Some(self.name()),
             ..Default::default()
         };
@@ -162,7 +169,7 @@ impl Mount {
             no_block_device: self.no_block_device,
             no_read_gate: self.no_read_gate,
             ignore_syncfs: self.ignore_syncfs,
-            is_never_suspended: self.trust_clocks,
+            is_never_suspended: self.trust_clocks == Some(true),
             no_capabilities: self.no_capabilities,
             no_atime: self.noatime,
             root_squash: self.root_squash,
@@ -176,6 +183,11 @@ impl Mount {
             rustix::process::setsid().context("cannot start a session")?;
         }
         tracing::info!("mounted on {}", self.dir.display());
+        if std::fs::read_to_string("/proc/sys/fs/leases-enable").is_ok_and(|setting| setting.trim() != "0") {
+            tracing::info!(
+                "this kernel grants file leases, which can outlive another node's write; set fs.leases-enable=0"
+            );
+        }
         tokio::select! {
             () = mount.ended() => tracing::info!("{} was unmounted", self.dir.display()),
             () = terminated => mount.unmount().await?,

@@ -156,6 +156,20 @@ fn a_subdirectory_that_is_none_is_refused_with_the_cause() {
 }
 
 #[test]
+fn a_blank_subdirectory_in_the_config_file_is_refused() {
+    let home = tempfile::tempdir().unwrap();
+    let config = home.path().join("config");
+    for blank in ["", " "] {
+        fs::write(&config, format!("subdir = '{blank}'\nkey = {:?}", HEALTHY.key_file())).unwrap();
+        let mut mount = HEALTHY.command();
+        // There is no such mount point, so that a failure of this test leaves no mount behind.
+        mount.arg("mount").arg(home.path().join("missing")).arg("--config").arg(&config);
+        mount.args(["--meta", &HEALTHY.meta_addresses().join(",")]);
+        assert_refused(&mut mount, 2, "`subdir` is empty");
+    }
+}
+
+#[test]
 fn as_root_a_squashed_root_has_only_nobodys_rights() {
     let setup = "mkdir -m 700 private; mkdir private/below; touch private/file private/below/file roots
         mkdir -m 1777 open; install -m 640 /dev/null secret; install -m 4777 /dev/null program";

@@ -47,7 +47,9 @@ fn redirected(descriptor: File, to: &File) -> File {
 
 #[tokio::test]
 async fn a_call_on_a_deep_path_asks_nothing_with_trusted_clocks_and_otherwise_once_for_each_inode_on_it() {
-    for (flags, each) in [(&["--trust-clocks"][..], 0), (&[], u64::from(host::may_be_frozen()))] {
+    for (flags, each) in
+        [(&["--trust-clocks"][..], 0), (&["--trust-clocks=no"], 1), (&[], u64::from(host::may_be_frozen()))]
+    {
         let cluster = launch(flags);
         let deep = cluster.mount_points()[0].join("a/b/c/d");
         fs::create_dir_all(&deep).unwrap();
