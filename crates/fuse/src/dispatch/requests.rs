@@ -270,7 +270,10 @@ impl Filesystem for Dispatcher {
             }
             let attributes = tokio::select! {
                 biased;
-                attributes = volume.attributes(&caller, node, file) => attributes?,
+                attributes = volume.attributes(&caller, node, file) => match attributes {
+                    Ok(attributes) => attributes,
+                    Err(failure) => return Ok((Duration::ZERO, volume.as_removed(&caller, file_of(node), failure).await?)),
+                },
                 echo = echo_root_if_slow(&volume.directories, &caller, node) => return Ok((Duration::ZERO, echo)),
             };
             Ok((volume.attribute_lifetime(&attributes), volume.files.tell_size(&caller, node, attributes, came)?))

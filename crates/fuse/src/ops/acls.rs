@@ -66,7 +66,11 @@ impl Volume {
         }
         let acl = match self.client.name_cache().describe_unconfirmed(file_of(node)).filter(|_| is_check) {
             Some(inode) => inode.acls.whole(kind, inode.attributes.mode),
-            None => self.reader_for(caller).get_acl(file_of(node), kind).await.map_err(Failure::of_inode)?,
+            None => self
+                .reader_for(caller)
+                .get_acl(file_of(node), kind)
+                .await
+                .map_err(|error| self.failed_check(file_of(node), error))?,
         };
         if is_check && acl.is_none() {
             return Err(GO_BY_MODE.into());

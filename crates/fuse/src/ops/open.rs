@@ -120,9 +120,11 @@ impl Volume {
         flags: OpenFlags,
     ) -> Result<OpenDirectory> {
         let opened = self.backlog.open_directory();
-        if !caller.is_ours() {
-            self.open_directories.open(self.client_for(caller), opened.0, id, flags).await?;
-            self.note_access(caller, id, flags).await;
+        if !caller.is_ours() && !self.is_removed(id) {
+            match self.open_directories.open(self.client_for(caller), opened.0, id, flags).await {
+                Ok(()) => self.note_access(caller, id, flags).await,
+                Err(failure) => _ = self.as_removed(caller, id, failure).await?,
+            }
         }
         Ok(opened)
     }

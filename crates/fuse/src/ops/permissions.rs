@@ -77,7 +77,7 @@ impl Volume {
         match Box::pin(self.client_for(caller).check_access(file_of(directory), Access::EXECUTE)).await {
             Ok(()) => Ok(!caller.is_barred_from(directory)),
             Err(client::Error::Refused(Refusal::Denied)) => Ok(false),
-            Err(error) => Err(Failure::of_inode(error)),
+            Err(error) => Err(self.failed_check(file_of(directory), error)),
         }
     }
 

@@ -29,6 +29,7 @@ mod own_mount;
 mod permissions;
 mod posix;
 mod read_ahead;
+mod removed_directories;
 mod rollbacks;
 mod splices;
 mod stalls;

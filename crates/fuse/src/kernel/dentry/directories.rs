@@ -31,6 +31,10 @@ pub(crate) struct Known {
     pub has_had_acl: bool,
     /// How many directories may have left the mounted subdirectory since this one was last seen inside it.
     pub departures: u64,
+    /// Whether the service has said that it is gone. A metadata restore can bring it back.
+    pub is_removed: bool,
+    /// Whether a program has opened it since the kernel learnt of it.
+    pub was_opened: bool,
 }
 
 impl Known {
@@ -45,6 +49,8 @@ impl Known {
             has_new_rights: false,
             has_had_acl: attributes.flags.intersects(Acls::FLAGS),
             departures: 0,
+            is_removed: false,
+            was_opened: false,
         }
     }
 }
@@ -82,6 +88,7 @@ impl Directories {
             known.has_new_rights |= rights_in(&known.attributes) != rights_in(attributes);
             known.has_had_acl |= attributes.flags.intersects(Acls::FLAGS);
             known.attributes = *attributes;
+            known.is_removed = false;
         });
     }
 

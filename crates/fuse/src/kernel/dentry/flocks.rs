@@ -91,6 +91,10 @@ impl OpenDirectories {
         self.state.lock().opens.remove(&handle);
     }
 
+    pub(crate) fn is_open(&self, directory: FileId) -> bool {
+        self.state.lock().guards.get(&directory).is_some_and(|guard| guard.strong_count() > 0)
+    }
+
     pub(crate) async fn open(
         self: &Arc<Self>,
         client: Client,
@@ -117,6 +121,7 @@ impl OpenDirectories {
             })
             .await;
         }
+        self.directories.change(directory, |known| known.was_opened = true);
         self.state.lock().opens.insert(handle, (guard, phase));
         Ok(())
     }

@@ -7,5 +7,6 @@ pub(crate) mod flocks;
 pub(crate) mod lifetimes;
 pub(crate) mod modes;
 pub(crate) mod moves;
+pub(crate) mod removed;
 pub(crate) mod rename_flush;
 pub(crate) mod victims;
