@@ -111,6 +111,12 @@ impl Call {
         shown(thread).is_some_and(|line| line.starts_with("-1 "))
     }
 
+    /// Whether the thread sleeps in a system call, even one that cannot be decoded. A kernel thread, such as an NFS server's,
+    /// never does. This can block.
+    pub(crate) fn is_in_any(thread: Thread) -> bool {
+        shown(thread).is_some_and(|line| Self::parse(&line, |_| Some(false)).is_some())
+    }
+
     /// Whether the thread has gone, or sleeps in a fault or a common call that changes no attribute. This can block.
     pub(crate) fn has_left_change(thread: Thread) -> bool {
         use libc::{

@@ -133,13 +133,12 @@ fn as_root_so_it_is_for_a_32_bit_program() {
     assert_eq!((&answer, obstacles.map(|it| (it.l_start, it.l_len))), (b"y", [(93, 3), (120, 2)]));
 }
 
-/// No 32-bit ARM call is decoded. On x86, nor is a 32-bit call that a 64-bit program makes.
+/// PG13. No 32-bit ARM call is decoded. On x86, nor is a 32-bit call that a 64-bit program makes.
 #[test]
 #[cfg(target_arch = "x86_64")]
-#[should_panic(expected = "PG13: a lock lies at the old end")]
-fn known_bug_pg13_as_root_so_it_is_for_a_call_that_the_mount_cannot_decode() {
+fn as_root_a_lock_that_the_mount_cannot_decode_is_refused_until_the_size_is_right() {
     let script = "
-import ctypes, fcntl, mmap, os, struct
+import ctypes, errno, fcntl, mmap, os, struct
 MAP_32BIT, FCNTL64, SEEK_END = 0x40, 221, 2
 page = mmap.mmap(-1, 4096, mmap.MAP_PRIVATE | MAP_32BIT, mmap.PROT_READ | mmap.PROT_WRITE | mmap.PROT_EXEC)
 start = ctypes.addressof(ctypes.c_char.from_buffer(page))
@@ -148,14 +147,15 @@ moves = zip((0xb8, 0xbb, 0xb9, 0xba), (FCNTL64, 0, fcntl.F_OFD_SETLK, start + 10
 code = bytes([0x53]) + b''.join(struct.pack('<BI', *move) for move in moves) + bytes([0xcd, 0x80, 0x5b, 0xc3])
 page[:124] = code.ljust(100) + struct.pack('<hhqqi', fcntl.F_WRLCK, SEEK_END, -7, 3, 0)
 os.ftruncate(1, 100)
-assert ctypes.CFUNCTYPE(ctypes.c_int)(start)() == 0";
+lock = ctypes.CFUNCTYPE(ctypes.c_int)(start)
+assert [lock(), lock()] == [-errno.ENOLCK, 0]";
     let [own, other] = files("moved-end-undecoded");
     own.set_len(10).unwrap();
     let [input, output] = [&own, &other].map(|file| file.try_clone().unwrap());
     let locked = Command::new("python3").args(["-c", script]).stdin(input).stdout(output).status();
     assert!(locked.unwrap().success());
     let obstacle = lock(&other, F_GETLK, F_WRLCK, 0..100).unwrap();
-    assert!(obstacle.l_start == 93, "PG13: a lock lies at the old end");
+    assert_eq!(obstacle.l_start, 93);
 }
 
 /// DI5.

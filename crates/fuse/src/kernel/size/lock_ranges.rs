@@ -26,14 +26,14 @@ use crate::kernel::size::state::Lag;
 /// The last byte of a range that has no end.
 const ENDLESS: u64 = i64::MAX as u64;
 
-/// An untraced caller's range may count from the end if it starts less than this before that.
-const TAIL: u64 = 1 << 20;
-
 /// What a caller has counted a range from.
 enum Origin {
     /// The range starts this far after the end of the file.
     End(i64),
     Elsewhere,
+    /// The caller is in a system call that the mount can see but cannot decode, such as a 32-bit ARM program's.
+    Undecoded,
+    /// The mount cannot see the caller, or that is a kernel thread.
     Unknown,
 }
 
@@ -58,10 +58,10 @@ impl Files {
                 let end = if last == ENDLESS { last.max(start) } else { start.saturating_add(last - first) };
                 if end <= ENDLESS { Ok(start..=end) } else { Err(Errno::EOVERFLOW.into()) }
             }
-            Origin::Unknown if !is_unlock && range != (0..=ENDLESS) => {
-                Box::pin(self.refuse_if_in_doubt(caller, file, first, last)).await.map(|()| range)
+            Origin::Undecoded | Origin::Unknown if !is_unlock && range != (0..=ENDLESS) => {
+                Box::pin(self.refuse_if_in_doubt(caller, file, origin, last)).await.map(|()| range)
             }
-            Origin::Unknown | Origin::Elsewhere => Ok(range),
+            Origin::Undecoded | Origin::Unknown | Origin::Elsewhere => Ok(range),
         }
     }
 
@@ -69,7 +69,7 @@ impl Files {
         &self,
         caller: &Caller,
         file: &OpenFile,
-        first: u64,
+        origin: Origin,
         last: u64,
     ) -> Result<()> {
         let node = file.node();
@@ -82,10 +82,8 @@ impl Files {
             Some(Lag::Any) => true,
             Some(Lag::TooLarge) => stays_near,
             None if self.has_blind_caller(node) => false,
-            // A call that is not decoded, such as a 32-bit ARM program's. Programs lock fixed bytes near the start or far beyond the end.
-            None => {
-                stays_near && before.checked_sub(first).is_some_and(|distance| distance < first.min(TAIL))
-            }
+            // The size does not follow the end here, because the mount can trace the file's other users.
+            None => matches!(origin, Origin::Undecoded),
         };
         if !is_in_doubt {
             return Ok(());
@@ -106,7 +104,7 @@ impl Files {
         self.through_alias(caller, node, |path| own_stat(|| path.metadata())).await?;
         self.outlast_lag(node).await?;
         tracing::warn!(
-            "refused a lock that may count from an old end of the file, because its caller cannot be traced; repeat it"
+            "refused a lock that may count from an old end of the file, because its call cannot be read; repeat it"
         );
         Err(Errno::ENOLCK.into())
     }
@@ -114,7 +112,12 @@ impl Files {
 
 async fn origin_in_call(caller: &Caller) -> Result<Origin> {
     let call = Call::of(caller).await?.filter(|call| call.number == libc::SYS_fcntl);
-    let Some((thread, call)) = caller.thread.zip(call) else { return Ok(Origin::Unknown) };
+    let Some(thread) = caller.thread else { return Ok(Origin::Unknown) };
+    let Some(call) = call else {
+        let is_in_call =
+            blocking_pool::require(caller.uid, JOB_TIMEOUT, move || Call::is_in_any(thread)).await?;
+        return Ok(if is_in_call { Origin::Undecoded } else { Origin::Unknown });
+    };
     let read = move || -> io::Result<Origin> {
         let memory = thread.memory()?;
         let field = |offset: usize, width: usize| {
