@@ -156,22 +156,31 @@ fn known_bug_ct13_a_limit_that_is_set_after_a_direct_call_leaves_less_memory() {
     assert!(end.status.success(), "{end:?}");
 }
 
-/// CT3, CT4 and WA6.
+/// CT3, CT4, WA6 and WA7.
 #[test]
 fn a_function_that_a_program_replaces_runs_only_on_its_own_threads() {
     let site = Site::new();
-    for flags in ["-DOWN_MALLOC", "-DOWN_MALLOC -Wl,--hash-style=sysv", "-DOWN_CLOSE", "-DOWN_MEMCPY"] {
+    for flags in
+        ["-DOWN_MALLOC", "-DOWN_MALLOC -Wl,--hash-style=sysv", "-DOWN_CLOSE", "-DOWN_MEMCPY", "-DOWN_CLOCK"]
+    {
         for way in [String::new(), with_api()] {
             succeed(&mut scene(&site, "plain", &format!("{flags} {way}")));
         }
     }
-    assert_eq!(site.cluster.log(Node::Mount(0)).matches("it replaces `malloc`").count(), 8);
+    assert_eq!(site.cluster.log(Node::Mount(0)).matches("it replaces `malloc`").count(), 10);
+}
+
+/// As Intel's compilers do.
+#[test]
+fn a_program_that_has_its_own_mathematical_functions_has_the_direct_path() {
+    assert_eq!(play_both_ways("plain", "-DOWN_POW -rdynamic"), 0);
 }
 
 #[test]
+#[cfg(target_arch = "x86_64")]
 #[should_panic(expected = "WA7: ")]
-fn known_bug_wa7_a_replaced_clock_runs_only_on_the_programs_own_threads() {
-    let end = scene(&Site::new(), "plain", "-DOWN_CLOCK").output().unwrap();
+fn known_bug_wa7_a_patch_in_libc_runs_only_on_the_programs_own_threads() {
+    let end = scene(&Site::new(), "plain", "-DPATCHED_CLOCK").output().unwrap();
     assert!(end.status.code() != Some(77), "WA7: the program's function ran on a thread of the library's");
     assert!(end.status.success(), "{end:?}");
 }

@@ -23,6 +23,9 @@ static int file;
  * on a thread that has only its own copy of the descriptor. */
 static void (*after_seek)(int fd);
 
+/* Without the library's own mark, a program that replaces `lseek` would not get the direct path. */
+void stripeline_preload_mark(void) {}
+
 off_t lseek(int fd, off_t offset, int whence) {
     off_t result = syscall(SYS_lseek, fd, offset, whence);
     if (after_seek) after_seek(fd);

@@ -29,7 +29,7 @@ __thread volatile char private_array[THREAD_LOCAL_BYTES];
 #endif
 
 /* Each of these replaces a function of libc's, and ends the program if a thread other than its only one comes there. */
-#if defined OWN_MALLOC || defined OWN_CLOSE || defined OWN_MEMCPY || defined OWN_CLOCK
+#if defined OWN_MALLOC || defined OWN_CLOSE || defined OWN_MEMCPY || defined OWN_CLOCK || defined PATCHED_CLOCK
 static void expect_main_thread(void) {
     if (syscall(SYS_gettid) != getpid()) _exit(77);
 }
@@ -53,6 +53,23 @@ void *memcpy(void *to, const void *from, size_t length) {
 
 #ifdef OWN_CLOCK
 int clock_gettime(clockid_t clock, struct timespec *time) { return expect_main_thread(), syscall(SYS_clock_gettime, clock, time); }
+#endif
+
+#ifdef PATCHED_CLOCK
+#include <sys/mman.h>
+static int own_clock(clockid_t clock, struct timespec *time) { return expect_main_thread(), syscall(SYS_clock_gettime, clock, time); }
+
+/* Overwrites the start of libc's function with `movabs rax, own_clock; jmp rax`. */
+__attribute__((constructor)) static void patch_clock(void) {
+    unsigned char *code = dlsym(RTLD_DEFAULT, "clock_gettime"), jump[12] = {0x48, 0xb8, [10] = 0xff, 0xe0};
+    memcpy(jump + 2, &(void *){own_clock}, 8);
+    EXPECT(mprotect(code - (size_t)code % 4096, 2 * 4096, PROT_READ | PROT_WRITE | PROT_EXEC) == 0);
+    memcpy(code, jump, sizeof jump);
+}
+#endif
+
+#ifdef OWN_POW
+double pow(double base, double exponent) { return ((double (*)(double, double))dlsym(RTLD_NEXT, "pow"))(base, exponent); }
 #endif
 
 static int there;
