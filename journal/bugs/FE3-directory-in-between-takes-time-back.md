@@ -1,6 +1,6 @@
 # FE3. A directory in between can take a longer time back from entries of the trash
 
-Status: open
+Status: fixed
 
 Found by independent testing of the fixes for the trash, by a model, just after that of [FC9](FC9-changed-setting-takes-time-back.md).
 
@@ -12,10 +12,25 @@ The root keeps 10 s. After `rm a/sub/result`, `trash set a --keep 1d` gives the 
 
 An entry passes to a longer setting only when its time is up. The search stops at the nearest setting, and goes by where the directories are then. Only a directory's own earlier settings are remembered, not inherited ones.
 
+## Options
+
+| option | verdict |
+|---|---|
+| Fix each entry's expiry at its deletion | Not built. It is the simplest rule, but it undoes [OR11](OR11-longer-keep-misses-earlier-entries.md) and [UG5](UG5-longer-keep-misses-earlier-entries.md): someone who notices a bad `rm` could no longer buy time with `--keep`. |
+| Refile every entry when a setting is lengthened | Not built. One command would have to walk a whole subtree. |
+| Store the inherited time on the directory that stops inheriting it | Kept. |
+
 ## Fix
 
-None has been tried. A new setting, and a directory's rename, would have to remember the time that was inherited until then.
+A change that can cut a directory off from a setting compares the promises above it before and after, and stores each lost one as a past setting of that directory (`keeping_times` in `meta/src/namespace/trash/lifetime.rs`).
+Those changes are a new setting, a rename, and a third that the report did not have: restoring a removed directory to another place while entries remain in it.
+
+Old commands in the log must keep their old effect, so the rule starts with a command of its own.
 
 ## Test
 
-`known_bug_fe3_as_root_a_directory_in_between_takes_no_time_from_the_trash` plays [`fe3.py`](../../testing/scenes/tests/fe3.py).
+`entries_keep_an_inherited_time_…` in `crates/node/tests/service/trash.rs` has all three, and checks that later deletions get the shorter time. [`fe3.py`](../../testing/scenes/tests/fe3.py) has the first two on real processes.
+
+## Cost
+
+While the trash has entries, a directory's rename walks up to the nearest setting twice. It stores a row only if it leaves a longer setting. Neither was timed.

@@ -5,7 +5,7 @@ use protocol::FileId;
 use protocol::namespace::{Access, Cookie, Place, Refusal, Rename, RenameMode};
 
 use super::schema::{Child, Detail, Node};
-use super::{Edit, Stop, entries, lost_buffers, quota, remove, require};
+use super::{Edit, Stop, entries, lost_buffers, quota, remove, require, trash};
 
 /// The directories that a rename would move as things stand, and where to.
 pub fn directories(tables: &Tables, call: &Rename) -> Result<Vec<(FileId, Place)>, Stop> {
@@ -78,11 +78,15 @@ fn exchange(edit: &mut Edit, call: &Rename, source: Child, target: Child) -> Res
 fn arrive(edit: &mut Edit, place: &Place, child: Child, freed: Option<Cookie>) -> Result<(), Stop> {
     edit.attach(place, child.id, child.kind, freed)?;
     let mut node = Node::load(edit.tables, child.id)?;
-    if let Detail::Directory(directory) = &mut node.detail {
-        directory.parent = place.parent;
-    }
-    node.save_changed(edit);
-    Ok(())
+    let Detail::Directory(directory) = &mut node.detail else {
+        node.save_changed(edit);
+        return Ok(());
+    };
+    directory.parent = place.parent;
+    trash::keeping_times(edit, child.id, |edit| {
+        node.save_changed(edit);
+        Ok(())
+    })
 }
 
 /// A directory that gets a new parent must not come to lie below itself, nor too deep. It must be writable,

@@ -1,4 +1,4 @@
-//! Switches on the rules for the trash and for quotas that disk format 12 has added to older commands.
+//! Switches on the rules for the trash and for quotas that disk formats 12 and 13 have added to older commands.
 //!
 //! Voters may apply one log entry under different builds, so an unlink or a link from a log of format 11 must keep its old
 //! effect. The new effects therefore depend on a row, which only a new command writes.
@@ -9,6 +9,8 @@ use super::{Change, Command, quota, trash};
 use crate::{Leader, NotLeader};
 
 const ADOPTED: Table<(), ()> = Table::new(141);
+/// For the rule of [`trash::keeping_times`], which is new in format 13.
+const INHERITED_TIMES: Table<(), ()> = Table::new(179);
 
 pub fn are_adopted(tables: &Tables) -> Result<bool, Error> {
     Ok(tables.get(ADOPTED, &())?.is_some())
@@ -18,6 +20,14 @@ pub fn adopt(tables: &mut Tables) {
     tables.put(ADOPTED, &(), &());
 }
 
+pub fn keeps_inherited_times(tables: &Tables) -> Result<bool, Error> {
+    Ok(tables.get(INHERITED_TIMES, &())?.is_some())
+}
+
+pub fn keep_inherited_times(tables: &mut Tables) {
+    tables.put(INHERITED_TIMES, &(), &());
+}
+
 /// Call it before proposing a change. A file system that has never had a trash or a quota needs no such rule.
 pub async fn ensure_adopted(leader: &Leader) -> Result<(), NotLeader> {
     let is_due = |tables: &Tables| {
@@ -25,6 +35,10 @@ pub async fn ensure_adopted(leader: &Leader) -> Result<(), NotLeader> {
     };
     if leader.peek(is_due)? {
         Box::pin(leader.propose(None, Command::new(leader, Change::AdoptRules))).await?;
+    }
+    if leader.peek(|tables| Ok(trash::is_in_use(tables)? && !keeps_inherited_times(tables)?))? {
+        let change = Change::Trash(trash::Change::KeepInheritedTimes);
+        Box::pin(leader.propose(None, Command::new(leader, change))).await?;
     }
     Ok(())
 }

@@ -5,7 +5,9 @@ use std::time::Duration;
 use client::namespace::trash::{
     DiscardTrash, FindTrash, ListTrash, RestoreTrash, SetTrash, TrashEntry, TrashId,
 };
-use client::namespace::{Answer, Credentials, OpenOptions, Permissions, ROOT, Refusal, XattrMode};
+use client::namespace::{
+    Answer, Credentials, OpenOptions, Permissions, ROOT, Refusal, RenameMode, XattrMode,
+};
 use client::{Client, Error};
 use protocol::FileId;
 use tokio::time::sleep;
@@ -312,6 +314,40 @@ fn a_longer_setting_on_a_subdirectory_keeps_what_was_deleted_there_before() {
         assert_eq!(names(&client, step).await, ["result"]);
         sleep(seconds(150)).await;
         assert!(names(&client, run).await.is_empty());
+    });
+}
+
+/// FE3.
+#[test]
+fn entries_keep_an_inherited_time_when_their_directory_gets_a_setting_or_another_place() {
+    scenario(async |site| {
+        let client = begin(site, 5).await;
+        keep(&client, ROOT, Some(seconds(10))).await;
+        let run = client.mkdir_path("run").await.unwrap();
+        let mut below = Vec::new();
+        for name in ["shortened", "moved", "restored"] {
+            client.mkdir_path(&format!("run/{name}")).await.unwrap();
+            below.push(client.mkdir_path(&format!("run/{name}/step")).await.unwrap());
+            throw_away(&client, &format!("run/{name}/step/early"), 10).await;
+        }
+        let restored = client.find(run, b"restored").await.unwrap().id;
+        client.rmdir(restored, b"step").await.unwrap();
+        keep(&client, run, Some(seconds(200))).await;
+
+        keep(&client, client.find(run, b"shortened").await.unwrap().id, Some(seconds(5))).await;
+        client.rename(run, b"moved", ROOT, b"moved", RenameMode::NoReplace).await.unwrap();
+        let step = entries(&client, restored).await[0].id;
+        below[2] = restore(&client, ROOT, step, ROOT, "step").await.unwrap();
+        for directory in ["run/shortened/step", "moved/step", "step"] {
+            throw_away(&client, &format!("{directory}/late"), 10).await;
+        }
+
+        for expected in [&["early"][..], &[]] {
+            sleep(seconds(150)).await;
+            for &directory in &below {
+                assert_eq!(names(&client, directory).await, expected);
+            }
+        }
     });
 }
 

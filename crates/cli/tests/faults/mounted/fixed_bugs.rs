@@ -213,6 +213,11 @@ fn as_root_no_change_of_a_setting_takes_time_from_entries_below_it() {
 }
 
 #[test]
+fn as_root_a_directory_in_between_takes_no_time_from_the_trash() {
+    play_up_to(1, "FE3");
+}
+
+#[test]
 fn as_root_a_truncated_file_has_a_new_mtime_after_two_restores() {
     play_up_to(1, "FC10");
 }

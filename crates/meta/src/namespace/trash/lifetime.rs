@@ -120,18 +120,36 @@ pub fn policy_over(tables: &Tables, mut directory: FileId) -> Result<Option<(Bin
     }
 }
 
-/// The longest time that an entry has been promised, and a policy for that. It goes up to the nearest setting of a live directory,
-/// which counts even if it was made after the deletion. So do the past settings on the way, and those of removed directories.
-fn longest_promise(tables: &Tables, id: TrashId, mut bin: Bin) -> Result<Option<(Bin, Duration)>, Stop> {
-    let mut promises = Vec::new();
+/// A time for which entries are to be kept.
+struct Promise {
+    /// The last [`TrashId`] that it covers so far.
+    last: u64,
+    keep: Duration,
+    /// The policy under which an entry gets that time.
+    policy: Bin,
+}
+
+/// The longest time that an entry has been promised, and a policy for that.
+fn longest_promise(tables: &Tables, id: TrashId, bin: Bin) -> Result<Option<(Bin, Duration)>, Stop> {
+    Ok(promises_to(tables, id, bin)?.into_iter().map(|it| (it.policy, it.keep)).max_by_key(|&(_, keep)| keep))
+}
+
+/// What a bin's entries from `id` on have been promised. It goes up to the nearest setting of a live directory, which counts
+/// even if it was made after the deletion. So do the past settings on the way, and those of removed directories.
+fn promises_to(tables: &Tables, id: TrashId, mut bin: Bin) -> Result<Vec<Promise>, Stop> {
+    let (mut promises, newest) = (Vec::new(), tables::last_id(tables)?.0);
     for _ in 0..=DEPTH_MAX {
         for row in tables.range(PAST_SETTINGS, (bin, id.0)..=(bin, u64::MAX)) {
-            let (_, keep) = row?;
-            promises.push((UNASKED_POLICY + millis(keep).clamp(1, UNASKED_POLICY - 2), keep));
+            let ((_, last), keep) = row?;
+            promises.push(Promise {
+                last,
+                keep,
+                policy: UNASKED_POLICY + millis(keep).clamp(1, UNASKED_POLICY - 2),
+            });
         }
         let (key, directory) = (tables::policy_key(tables, bin)?, tables::directory_of(tables, bin)?);
         let setting = tables.get(POLICIES, &key)?.filter(|policy| policy.is_on);
-        promises.extend(setting.map(|policy| (key, policy.keep)));
+        promises.extend(setting.map(|policy| Promise { last: newest, keep: policy.keep, policy: key }));
         let node = tables::load(tables, directory)?;
         let (parent, is_removed) = (node.directory()?.parent, node.attributes.is_trashed());
         if directory == ROOT || setting.is_some() && !is_removed {
@@ -139,7 +157,40 @@ fn longest_promise(tables: &Tables, id: TrashId, mut bin: Bin) -> Result<Option<
         }
         bin = if is_removed { parent.0 } else { tables::bin_of(tables, parent)? };
     }
-    Ok(promises.into_iter().max_by_key(|&(_, keep)| keep))
+    Ok(promises)
+}
+
+/// Makes a change to a directory's setting or place, and stores each promise to the entries below it that the change has broken.
+///
+/// An entry's time is looked up only when it is about to expire. Say that `a/sub/result` is deleted, and `a` is then told to keep
+/// entries for a day. If `sub` gets a shorter setting, or is moved out of `a`, [`promises_to`] no longer reaches `a`. So that
+/// change leaves the day on `sub` as a past setting. A move under one and the same setting stores nothing.
+pub fn keeping_times<T>(
+    edit: &mut Edit,
+    directory: FileId,
+    change: impl FnOnce(&mut Edit) -> Result<T, Stop>,
+) -> Result<T, Stop> {
+    if !rules::keeps_inherited_times(edit.tables)? {
+        return change(edit);
+    }
+    let Some(&(oldest, _)) = tables::entries_from(edit.tables, TrashId(0), 1)?.first() else {
+        return change(edit);
+    };
+    let bin = tables::bin_of(edit.tables, directory)?;
+    // If the directory does not exist, the change gives that refusal itself.
+    let promises = |tables: &Tables| answer(promises_to(tables, oldest, bin)).map(Result::unwrap_or_default);
+    let earlier = promises(edit.tables)?;
+    let outcome = change(edit)?;
+    let mut kept = promises(edit.tables)?;
+    for promise in earlier.into_iter().filter(|promise| !promise.keep.is_zero()) {
+        if !kept.iter().any(|other| other.last >= promise.last && other.keep >= promise.keep) {
+            let is_moot = |last, keep| last < oldest.0 || last <= promise.last && keep <= promise.keep;
+            forget_past_settings(edit.tables, bin, is_moot)?;
+            edit.tables.put(PAST_SETTINGS, &(bin, promise.last), &promise.keep);
+            kept.push(promise);
+        }
+    }
+    Ok(outcome)
 }
 
 /// For an inode that has just lost a name: keeps it if that was its last, and a policy asks for that.

@@ -29,7 +29,7 @@ use serde::{Deserialize, Serialize};
 
 pub use eviction::Evictor;
 pub use keeper::Keeper;
-pub use lifetime::{pass_entry_on, take_in, take_in_unasked};
+pub use lifetime::{keeping_times, pass_entry_on, take_in, take_in_unasked};
 pub use listing::{find, get, list};
 pub use tables::{clock, entries_from, inode_of, is_in_use, last_id, path_of, span};
 
@@ -50,6 +50,8 @@ pub enum Change {
     Evict(TrashId),
     /// Drops those of these entries that are still there.
     EvictEach(Vec<TrashId>),
+    /// Switches on the rule of [`keeping_times`].
+    KeepInheritedTimes,
 }
 
 impl Change {
@@ -61,13 +63,17 @@ impl Change {
 
 pub fn apply(edit: &mut Edit, change: Change) -> Result<Bytes, engine::Error> {
     match change {
-        Change::Set(call) => encode(lifetime::set(edit, call)),
+        Change::Set(call) => encode(keeping_times(edit, call.top, |edit| lifetime::set(edit, call))),
         Change::Restore(call) => encode(restore::restore(edit, call)),
         Change::Discard(call) => encode(lifetime::discard(edit, call)),
         Change::Tick(step) => encode(lifetime::tick(edit, step)),
         Change::Expire(policy) => encode(lifetime::expire(edit.tables, policy)),
         Change::Evict(end) => encode(lifetime::evict_before(edit.tables, end)),
         Change::EvictEach(entries) => encode(lifetime::evict(edit.tables, entries)),
+        Change::KeepInheritedTimes => {
+            rules::keep_inherited_times(edit.tables);
+            encode(Ok(()))
+        }
     }
 }
 

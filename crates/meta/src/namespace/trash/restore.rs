@@ -6,7 +6,7 @@ use protocol::namespace::{
     Access, Answer, Attributes, InodeFlags, Kind, Permissions, Place, Refusal, SET_ID_BITS,
 };
 
-use super::lifetime::has_lost_bytes;
+use super::lifetime::{has_lost_bytes, keeping_times};
 use super::tables::{self, Item};
 use crate::cluster;
 use crate::namespace::schema::{Detail, Directory, LIMBO, Node};
@@ -49,7 +49,7 @@ fn restore_one(edit: &mut Edit, top: FileId, id: TrashId, place: &Place) -> Resu
             edit.caller.may_access(&node.protection(edit.tables)?, Access::WRITE)?;
         }
         entries::ancestors(edit.tables, place.parent, 0)?;
-        node = renew_directory(edit, &node, place.parent)?;
+        node = keeping_times(edit, item.inode, |edit| renew_directory(edit, &node, place.parent))?;
     } else {
         if !is_owner {
             node.attributes.mode &= !SET_ID_BITS;

@@ -37,7 +37,8 @@ const DIRECTORIES: Table<Bin, FileId> = Table::new(176);
 pub const POLICY_KEYS: Table<Bin, Bin> = Table::new(142);
 /// By [spare key](spare_policy_key): the bin whose setting that policy is or was.
 pub const POLICY_OWNERS: Table<Bin, Bin> = Table::new(218);
-/// By bin and the last [`TrashId`] that it covers: the time of a setting that has been shortened or turned off.
+/// By bin and the last [`TrashId`] that it covers: the time of a setting that has been shortened or turned off, or that the
+/// directory no longer inherits.
 pub const PAST_SETTINGS: Table<(Bin, u64), Duration> = Table::new(235);
 /// By [`TrashId`]: the entries whose names a later inode has had and lost.
 const SUPERSEDED: Table<u64, ()> = Table::new(143);
