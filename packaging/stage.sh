@@ -34,6 +34,7 @@ sed -i "/^libdir=/s|lib$|${libdir#usr/}|" "$root/$libdir/pkgconfig/stripeline.pc
 put usr/include 644 crates/capi/include/stripeline.h
 put usr/sbin 755 packaging/{mount.stripeline,stripeline-copy}
 put usr/lib/systemd/system 644 packaging/systemd/*
+put usr/lib/sysctl.d 644 packaging/60-stripeline.conf
 put etc/stripeline 644 packaging/stripeline.toml
 put usr/share/doc/stripeline 644 ./*.md LICENSE
 put usr/share/doc/stripeline/docs 644 docs/*.*

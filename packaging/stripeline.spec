@@ -24,6 +24,7 @@ cp -a "%{staged}/." "%{buildroot}"
 /usr/sbin/*
 /usr/include/stripeline.h
 /usr/lib/stripeline
+/usr/lib/sysctl.d/60-stripeline.conf
 /usr/lib/systemd/system/*
 /usr/lib64/libstripeline.so
 /usr/lib64/pkgconfig/stripeline.pc

@@ -1,6 +1,6 @@
 # N4. A read lease stands after another node's write
 
-Status: open, for [what no mount can do](#what-no-mount-can-do). The rest is fixed.
+Status: fixed. [What no mount can do](#what-no-mount-can-do) is closed by [turning leases off](#the-package-turns-leases-off), so it remains on a node that has not done that.
 
 ## How it showed
 
@@ -43,14 +43,24 @@ A mount *mirrors* another node's writer with an open of its own (`fuse/src/kerne
 
 None for a file that only one node has open, or that nobody writes. A mirror takes a `stat` of the root and of the file. If N nodes open a file for writing, that falls on those that were there before the second, and runs while its open waits for the storage servers.
 
-## Still open
+## What else was tried
 
 Independent testing of the documented limits, by a model, at e16078b, counted those cases as wrong answers. Only `fs.leases-enable=0` closes them, so `stripeline check` should demand it.
 That was not done. `check` decides whether a node is drained, so it would drain every node that has the kernel's default, and a warning would change no answer.
 A mirror on every open file would refuse every read lease, but each mirror now [takes a thread](KE12-reader-sets-off-close-write.md).
-`known_bug_n4_…` plays [`n4.py`](../../testing/scenes/tests/n4.py).
 
 We then built that mirror for every reader, and took it out. It refuses every read lease, so none can outlive a write. But reading a small file took 12 to 16 ms instead of 6.5 to 7.2 (three runs of 300, on a busy machine).
 It also gives every file that is open for reading a writer, for which the kernel refuses `insmod`, and it does nothing for a write lease or a file that the mount may not write.
 
 **Second reading, by a model.** Agreed for write leases and files that the mount may not write. Not agreed for read leases: the mirror on every reader closed that case, and was taken out for speed and `insmod`, which are costs.
+
+## The package turns leases off
+
+Both packages now install `/usr/lib/sysctl.d/60-stripeline.conf`, which sets `fs.leases-enable=0`, and the manual makes that a step of the installation. No program can then have a lease, so none can outlive a write.
+Samba and the NFS server treat a refused lease as "grant no oplock or delegation" (from their documented behaviour; neither was run), so the price is their clients' caching, on every file system of that machine.
+
+The mount does not change the setting itself, and nor does a script of the package: an administrator expects such a change in `sysctl.d`, where it can be overridden. So the bug remains until the file is applied, and on a node without the package. A mount there logs it.
+The mirrors stay for those nodes.
+
+The setting is not per namespace, so no test changes it. `a_cluster_runs_from_the_…` checks that both packages have the file. Once, in a guest with Linux 6.1, `F_SETLEASE` succeeded before `sysctl -p` of that file and gave `EINVAL` after it.
+The scene that showed the bug took a read lease, paused its mount, rewrote the file from another node, and found `F_GETLEASE` unchanged.

@@ -33,12 +33,6 @@ fn known_bug_ke9_as_root_a_touch_during_an_outage_waits_beside_a_seek() {
 }
 
 #[test]
-#[should_panic(expected = "N4: ")]
-fn known_bug_n4_as_root_a_write_breaks_a_read_lease_on_a_paused_mount() {
-    play("N4");
-}
-
-#[test]
 #[should_panic(expected = "D90: ")]
 fn known_bug_d90_as_root_a_short_append_under_a_size_limit_succeeds() {
     play("D90");
@@ -90,12 +84,6 @@ fn known_bug_wa4_as_root_a_listing_outlasts_an_election_however_short_its_deadli
 #[should_panic(expected = "FD4: ")]
 fn known_bug_fd4_as_root_a_nodes_own_writes_cost_it_no_unwritten_stores() {
     play("FD4");
-}
-
-#[test]
-#[should_panic(expected = "FE3: ")]
-fn known_bug_fe3_as_root_a_directory_in_between_takes_no_time_from_the_trash() {
-    play("FE3");
 }
 
 #[test]

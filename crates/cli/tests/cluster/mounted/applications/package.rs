@@ -103,6 +103,7 @@ fn run_a_cluster(root: &Installed) {
            cc -o columns "$1/examples/columns.c" $(PKG_CONFIG_PATH=$libraries/pkgconfig pkg-config --cflags --libs stripeline)
            LD_LIBRARY_PATH=$libraries ./columns mnt/matrix
 
+           grep -qx 'fs.leases-enable = 0' usr/lib/sysctl.d/60-stripeline.conf
            zgrep -q advertise usr/share/man/man1/stripeline-store.1.gz
            bash -c '. usr/share/bash-completion/completions/stripeline; complete -p stripeline'"#,
     ));
