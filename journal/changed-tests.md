@@ -241,3 +241,8 @@ The later build's tail may be longer. Four runs cannot tell.
 
 A second reader, a model, judged the new scene stricter about wrong bytes and hangs, and **weaker about starvation**, since some reads may now take 12 to 24 s. It asked for the old limit or an open bug. That is not mended, and the slow reads are in the known issues.
 The same reader judged the mended excuses for refused holes, EX4's scenes and `--lasting` stricter than before.
+
+## A refused rename in the simulator
+
+The judge had no excuse for a rename that is refused because its file may lack buffered writes, though the [semantics](../docs/SEMANTICS.md#buffered-writes) demand that refusal. No seed that CI runs had met it, until a new timer in each node shifted seed 287.
+There a client opened `c` and was killed, and another renamed `c` over `a` as the lease lapsed. The judge now excuses that error only if files are buffered, and a client that opened a file which could have that name has died or may have lost a write.

@@ -189,10 +189,43 @@ impl Excuses {
             || self.disturbed_for(&Target::Space, since).is_some()
     }
 
+    /// Whether a rename of `from` may be refused, because its file may lack buffered writes. That takes a client which opened a
+    /// file that could have this name by now, and then died or lost a write.
+    pub(crate) fn cover_refused_rename(
+        &self,
+        history: &History,
+        from: &str,
+        machines: &[Arc<str>],
+        plan: &Plan,
+    ) -> bool {
+        let mut names = BTreeSet::from([from]);
+        // Renames overlap, so their order is not known.
+        while let Some(earlier) = history.events().iter().find_map(|event| match &event.call {
+            Call::Rename { from, to } if names.contains(to.as_str()) && !names.contains(from.as_str()) => {
+                Some(from)
+            }
+            _ => None,
+        }) {
+            names.insert(earlier);
+        }
+        let is_open =
+            |it: &&Event| matches!(&it.call, Call::Create { name, .. } if names.contains(name.as_str()));
+        plan.buffered && self.has_harmed_any(history.events().iter().filter(is_open), machines, plan)
+    }
+
     /// Whether a client may have opened the file, and then died or lost a write.
     fn has_harmed_an_opener(&self, history: &History, file: u64, machines: &[Arc<str>], plan: &Plan) -> bool {
         let is_open = |it: &&Event| matches!(it.call, Call::Create { .. }) && may_name(it, file);
-        history.events().iter().filter(is_open).any(|open| {
+        self.has_harmed_any(history.events().iter().filter(is_open), machines, plan)
+    }
+
+    fn has_harmed_any<'a>(
+        &self,
+        mut opens: impl Iterator<Item = &'a Event>,
+        machines: &[Arc<str>],
+        plan: &Plan,
+    ) -> bool {
+        opens.any(|open| {
             let (machine, since) = (&machines[open.client as usize], Duration::from_nanos(open.start));
             let has_died = machines[open.client as usize + 1..].contains(machine);
             has_died
@@ -508,6 +541,26 @@ mod tests {
             excuses.cover(&call, &plan, &history)
         });
         run.outcome.expect("it runs")
+    }
+
+    #[test]
+    fn a_refused_rename_needs_buffers_and_a_harmed_opener_of_that_name() {
+        let run = simhost::run(0, Tracing::Off, async |world| {
+            let mut history = History::default();
+            history.begin(1, 0, Call::Create { name: "a".into(), exclusive: false });
+            history.begin(0, 1, Call::Rename { from: "a".into(), to: "b".into() });
+            let is_excused = |harmed: &str, from, buffered| {
+                let plan = Plan { buffered, ..Plan::quiet(&world.dice().fork(), "2+2", 5) };
+                let excuses = Excuses::new(&world);
+                drop(excuses.disturb(Target::Client(harmed.into())));
+                excuses.cover_refused_rename(&history, from, &["client0".into(), "client1".into()], &plan)
+            };
+            assert!(is_excused("client1", "a", true) && is_excused("client1", "b", true));
+            assert!(!is_excused("client1", "c", true));
+            assert!(!is_excused("client0", "a", true));
+            assert!(!is_excused("client1", "a", false));
+        });
+        run.outcome.expect("it runs");
     }
 
     #[test]

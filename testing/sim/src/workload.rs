@@ -523,6 +523,16 @@ impl Worker {
     }
 
     fn judge(&self, ledger: &mut Ledger, what: &str, call: Option<&Call>, began: Duration, error: &Error) {
+        if let (Some(Call::Rename { from, .. }), Error::Refused(Refusal::MayLackWrites)) = (call, error)
+            && self.workload.0.excuses.cover_refused_rename(
+                &ledger.history,
+                from,
+                &ledger.clients,
+                &self.workload.0.plan,
+            )
+        {
+            return;
+        }
         let needs_space = match call {
             Some(Call::Truncate { size, .. }) => {
                 *size > 0 && matches!(error, Error::Refused(Refusal::ServersFull))
