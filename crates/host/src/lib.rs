@@ -4,6 +4,7 @@
 //! otherwise tells time only through `tokio::time`, so the simulator can run the same code from a seed.
 
 mod budget;
+mod device;
 mod dial_budget;
 mod disk;
 mod elastic;
@@ -32,7 +33,7 @@ use tokio::io::{AsyncRead, AsyncWrite};
 
 pub use budget::{Budget, Charge};
 pub use dial_budget::{DialBudget, DialPriority};
-pub use disk::{Access, BLOCK, Disk, DiskFile, SECTOR, Space};
+pub use disk::{Access, BLOCK, Disk, DiskFile, Hazard, SECTOR, Space};
 pub use hypervisor::may_be_frozen;
 pub use runner::start_runner;
 pub use stopwatch::Stopwatch;
