@@ -194,7 +194,7 @@ impl GroupConns {
     pub(crate) fn note_affirmed(&self, seat: Seat) {
         let (affirmed, affirming) = &mut *self.affirmations.lock();
         affirming.insert(seat);
-        if affirming.len() >= read_quorum(self.group.code) {
+        if affirming.len() >= read_quorum(self.group.code.core()) {
             (*affirmed, *affirming) = (Some(Instant::now()), Seats::default());
         }
     }
