@@ -4,6 +4,7 @@
 use std::convert::Infallible;
 use std::time::Duration;
 
+use cue::Cue;
 use engine::Engine;
 use parking_lot::Mutex;
 use tokio::sync::watch;
@@ -82,7 +83,7 @@ async fn step_aside(tenure: &Leadership) {
         tenure.heir().filter(|heir| heir.lag.zip(own_lag).is_some_and(|(its, own)| its * 2 < own))
     {
         tracing::warn!(
-            rare = "slow leader",
+            rare = Cue::SlowLeader.text(),
             address = heir.node.address,
             "the disk is slow: handing over the lead"
         );

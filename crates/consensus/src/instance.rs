@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use cue::Cue;
 use engine::Engine;
 use futures::TryFutureExt;
 use host::Host;
@@ -189,7 +190,7 @@ impl Seat {
     async fn vote(&self, request: VoteRequest<Types>) -> Reply {
         let _turn = self.voting.lock().await;
         if self.stored_vote()?.is_some_and(|stored| stored.leader_id == request.vote.leader_id) {
-            tracing::debug!(rare = "ballot refused again", voter = %self.id, ballot = %request.vote);
+            tracing::debug!(rare = Cue::BallotRefusedAgain.text(), voter = %self.id, ballot = %request.vote);
             return Err(Silence::AlreadyGranted);
         }
         self.election_timer.release_if_silent().await?;

@@ -10,6 +10,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
+use cue::Cue;
 use engine::Engine;
 use futures::future::BoxFuture;
 use futures::stream::BoxStream;
@@ -304,7 +305,7 @@ impl Peer {
             .await?;
             pages += 1;
         }
-        tracing::debug!(rare = "snapshot sent", to = %self.id, pages);
+        tracing::debug!(rare = Cue::SnapshotSent.text(), to = %self.id, pages);
         let patience = INSTALL_PATIENCE + INSTALL_TIME_PER_PAGE.mul_f64(pages as f64);
         let install = Body::Install { transfer, pages, vote, meta: snapshot.meta };
         let is_credible = |reply: &SnapshotResponse<Types>| is_reachable(&reply.vote);

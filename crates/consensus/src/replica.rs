@@ -11,6 +11,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
+use cue::Cue;
 use engine::{Engine, OldCopy, Tables};
 use futures::future::BoxFuture;
 use host::{Host, Task};
@@ -354,7 +355,7 @@ impl Shared {
             };
             if is_replaced {
                 self.set_aside("damaged").await;
-                tracing::debug!(rare = "damaged voter set aside");
+                tracing::debug!(rare = Cue::DamagedVoterSetAside.text());
             }
         }
     }

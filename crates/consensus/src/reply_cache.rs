@@ -4,6 +4,7 @@
 //! each client, and it is forgotten once [`RETENTION`] entries have followed it.
 
 use bytes::Bytes;
+use cue::Cue;
 use engine::Tables;
 use protocol::meta::RequestId;
 use protocol::{Sabotage, sabotaged};
@@ -29,7 +30,7 @@ pub(crate) fn once(
     if let Some(last) = tables.get(ANSWERS, &slot)?.filter(|last| last.sequence >= request.sequence)
         && !sabotaged(Sabotage::RepeatRetries)
     {
-        tracing::debug!(rare = "repeated request", ?request);
+        tracing::debug!(rare = Cue::RepeatedRequest.text(), ?request);
         return Ok((last.sequence == request.sequence).then_some(last.bytes));
     }
     let answer = Answer { sequence: request.sequence, index, bytes: command(tables)? };

@@ -7,6 +7,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use cue::Cue;
 use engine::{Engine, Frozen, Tables};
 use openraft::type_config::alias::SnapshotOf;
 use protocol::backup::Row;
@@ -132,7 +133,7 @@ pub(crate) async fn install(
     meta: &SnapshotMeta,
     mut transfer: OwnedMutexGuard<Transfer>,
 ) -> Result<(), engine::Error> {
-    tracing::debug!(rare = "snapshot installed", pages = transfer.pages);
+    tracing::debug!(rare = Cue::SnapshotInstalled.text(), pages = transfer.pages);
     *transfer = Transfer::default();
     engine.lock().put(INSTALLING, &(), meta);
     recover(engine).await?;

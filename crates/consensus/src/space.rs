@@ -3,6 +3,7 @@
 use std::convert::Infallible;
 use std::time::Duration;
 
+use cue::Cue;
 use engine::{Engine, RowRoom, Tables};
 use futures::future::join_all;
 use openraft::Instant;
@@ -72,7 +73,7 @@ pub(crate) async fn trim_log(raft: &Raft, engine: &Engine) -> Infallible {
             continue;
         };
         let excess = excess.min(last_on_every_live_voter(raft));
-        tracing::debug!(rare = "log cut for room", excess);
+        tracing::debug!(rare = Cue::LogCutForRoom.text(), excess);
         // Raft cuts only what a snapshot covers, so the rest goes in the next round.
         if let Err(error) = raft.trigger().snapshot().await.and(raft.trigger().purge_log(excess).await) {
             tracing::debug!(%error, "the log was not cut");

@@ -5,6 +5,7 @@
 
 use std::time::Duration;
 
+use cue::Cue;
 use futures::future::join_all;
 use openraft::async_runtime::WatchReceiver;
 use openraft::raft::{TransferLeaderRequest, TransferLeaderResponse};
@@ -29,7 +30,7 @@ pub(crate) async fn abdicate(raft: &Raft, network: &Network) {
     let others = others.filter_map(|id| Some((id, members.get_node(&id)?.address.as_str())));
     let logs = join_all(others.map(|(id, address)| follower(network, vote, id, address))).await;
     if let Some((log, id, address)) = logs.into_iter().flatten().max() {
-        tracing::warn!(rare = "abdication", address, "the voter has failed: handing over the lead");
+        tracing::warn!(rare = Cue::Abdication.text(), address, "the voter has failed: handing over the lead");
         let request = Body::TakeOver(TransferLeaderRequest::new(vote, id, log));
         drop(
             network.peer(id, address).ask(request, PATIENCE, |_: &TransferLeaderResponse<Types>| true).await,

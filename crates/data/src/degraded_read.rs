@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use cue::Cue;
 use futures::future::{BoxFuture, join_all};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
@@ -118,7 +119,7 @@ impl Gathering<'_> {
         }
         self.servers.abandon(fetches);
         have.remove(&seat).or_else(|| {
-            tracing::debug!(rare = "decode", %seat, header = ?self.header, sources = have.len());
+            tracing::debug!(rare = Cue::Decode.text(), %seat, header = ?self.header, sources = have.len());
             let sources: Vec<_> = have.into_iter().collect();
             (sources.len() >= code.k()).then(|| self.header.stripe.rebuild(seat, blocks.clone(), &sources))
         })
@@ -143,7 +144,7 @@ impl Gathering<'_> {
         }
         let copies: Vec<_> = sound.clone().into_iter().chain(damaged.iter().cloned()).collect();
         let salvaged = stripe.salvage(seat, blocks.clone(), &copies)?;
-        tracing::debug!(rare = "salvaged from damaged copies", %seat, header = ?self.header);
+        tracing::debug!(rare = Cue::SalvagedFromDamagedCopies.text(), %seat, header = ?self.header);
         Some(salvaged)
     }
 
@@ -174,7 +175,7 @@ impl Gathering<'_> {
         let have = stripe.code.seats().filter_map(|other| Some((other, self.without_asking(other, blocks)?)));
         let sources = Vec::from_iter(have);
         (sources.len() >= stripe.code.k()).then(|| {
-            tracing::debug!(rare = "decode", %seat, header = ?self.header, sources = sources.len());
+            tracing::debug!(rare = Cue::Decode.text(), %seat, header = ?self.header, sources = sources.len());
             stripe.rebuild(seat, blocks.clone(), &sources)
         })
     }

@@ -17,6 +17,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use cue::Cue;
 use futures::future::join_all;
 use parking_lot::Mutex;
 use protocol::position::{RaiseFloor, RaiseFloors, SignedPosition};
@@ -217,7 +218,7 @@ impl Servers {
             };
             let raises = positions.into_iter().map(|(server, it)| RaiseFloor { server, floor: it.position });
             let request = RaiseFloors(raises.collect());
-            tracing::debug!(rare = "positions delivered for a sync");
+            tracing::debug!(rare = Cue::PositionsDeliveredForASync.text());
             if let Some(meta) = &meta
                 && let Err(error) = meta.call(request).await
             {

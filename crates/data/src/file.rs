@@ -8,6 +8,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use bytes::{BufMut, Bytes, BytesMut};
+use cue::Cue;
 use futures::future::{OptionFuture, pending};
 use futures::stream::{self, FuturesUnordered};
 use futures::{FutureExt, StreamExt, TryStreamExt};
@@ -1073,7 +1074,7 @@ impl File {
         if matches!((route, watch), (Route::ByProxy, None)) && groups.len() > servers.options().proxy_above {
             match servers.outline_by_proxy(*id, groups).await {
                 Some(outline) => return Ok(outline),
-                None => tracing::debug!(rare = "no proxy answered", file = %id),
+                None => tracing::debug!(rare = Cue::NoProxyAnswered.text(), file = %id),
             }
         }
         servers.outline_under(*id, groups, watch, count).await

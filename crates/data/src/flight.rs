@@ -12,6 +12,7 @@ use std::task::{Poll, Waker};
 use std::time::Duration;
 
 use bytes::Bytes;
+use cue::Cue;
 use host::Task;
 use parking_lot::Mutex;
 use protocol::quorum::outlasts_two_old_disks;
@@ -182,7 +183,7 @@ impl Sender {
             state,
         });
         for (seat, target) in deferred {
-            tracing::debug!(rare = "deferred a fragment", %seat);
+            tracing::debug!(rare = Cue::DeferredAFragment.text(), %seat);
             let waiting = flight.clone();
             flight.state.lock().slots[seat.index()].deferral =
                 Some(flight.servers.host().spawn(async move {
@@ -275,7 +276,7 @@ impl Sender {
                 () = hedge => {
                     confirm_at = None;
                     flight.step(|state| if state.sending.may_confirm() {
-                        tracing::debug!(rare = "offer confirmed as a hedge", header = ?flight.header);
+                        tracing::debug!(rare = Cue::OfferConfirmedAsAHedge.text(), header = ?flight.header);
                         state.sending.store();
                     });
                 }
@@ -522,7 +523,7 @@ impl Flight {
         state.stage = Stage::Over;
         let skipped = self.header.stripe.code.n() - state.sending.holders().len();
         if skipped > 0 {
-            tracing::debug!(rare = "skipped a member", header = ?self.header, holders = ?state.sending.holders());
+            tracing::debug!(rare = Cue::SkippedAMember.text(), header = ?self.header, holders = ?state.sending.holders());
             self.servers.note_skipped(skipped);
         }
     }

@@ -4,6 +4,7 @@
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
+use cue::Cue;
 use layout::{Code, Layout, Piece};
 use parking_lot::Mutex;
 
@@ -57,7 +58,7 @@ impl Habits {
         let has_room = || servers.roster(piece.group).is_ok_and(|it| !it.prefers_wide.load(Relaxed));
         let is_narrow = !self.writes_large.load(Relaxed) && (fits_a_row(code.core()) || has_room());
         if is_narrow && code != code.core() {
-            tracing::debug!(rare = "narrow record", %code);
+            tracing::debug!(rare = Cue::NarrowRecord.text(), %code);
             return code.core();
         }
         code

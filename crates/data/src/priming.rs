@@ -14,6 +14,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use cue::Cue;
 use layout::Code;
 use protocol::store::{Prime, Primed};
 use protocol::{GroupId, Sabotage, Seat, Seats, sabotaged};
@@ -72,7 +73,7 @@ impl Servers {
         code: Code,
         mut primed: Seats,
     ) -> Result<bool, Stop> {
-        tracing::debug!(rare = "primed a group", group = %roster.group.id);
+        tracing::debug!(rare = Cue::PrimedAGroup.text(), group = %roster.group.id);
         let (began, given) = (Instant::now(), self.now());
         let (mut round, mut clocks) = (Round::<Prime>::new(self, roster, RETRY), Vec::new());
         (Seats::all(code) - primed).iter().for_each(|seat| round.expect(seat, self.prime_one(roster, seat)));

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use cue::Cue;
 use protocol::room::{AskRoom, Room};
 use protocol::{Seat, Seats};
 use tokio::time::Instant;
@@ -49,7 +50,7 @@ impl Servers {
                 return Err(Error::Full);
             }
         }
-        tracing::debug!(rare = "write has waited for room", %group);
+        tracing::debug!(rare = Cue::WriteHasWaitedForRoom.text(), %group);
         Ok(())
     }
 }

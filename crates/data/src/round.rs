@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use cue::Cue;
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
@@ -323,7 +324,7 @@ impl Attempts {
 
 /// The record's writer has had time to finish, so it may be dead. Any member can see to the record.
 fn demand_decision(servers: &Servers, roster: &GroupConns, header: Header, is_for_size: bool) {
-    tracing::debug!(rare = "reader waits for a settler", group = %roster.group.id, ?header);
+    tracing::debug!(rare = Cue::ReaderWaitsForASettler.text(), group = %roster.group.id, ?header);
     let decide = Decide { group: roster.group.id, header, is_for_size };
     let calls: Vec<_> =
         roster.group.code.seats().map(|seat| roster.peer(seat).call(decide.clone(), Bytes::new())).collect();

@@ -10,6 +10,7 @@
 //! A member has one request at a time. So one that is late for a round gets the next when it answers, and gets the bytes
 //! again only if it has not kept them.
 
+use cue::Cue;
 use layout::{Code, MAX_SEATS};
 use protocol::guest::Receipt;
 use protocol::quorum::{MemberState, Tally, is_complete_at_once, may_confirm};
@@ -232,7 +233,7 @@ impl Sending {
             && (self.is_complete_at_once() || ((self.waiting | self.due()) - self.outliers).is_empty())
         {
             if !self.is_complete_at_once() {
-                tracing::debug!(rare = "offer confirmed at once", version = ?self.version);
+                tracing::debug!(rare = Cue::OfferConfirmedAtOnce.text(), version = ?self.version);
             }
             self.store();
         }
@@ -306,7 +307,7 @@ impl Sending {
     /// Sends the deferred fragment that is likely to be acknowledged first, if the write may need it.
     fn make_up_for_one(&mut self) {
         if self.outcome().is_none() && self.deferred.pop().is_some() {
-            tracing::debug!(rare = "deferred fragment needed");
+            tracing::debug!(rare = Cue::DeferredFragmentNeeded.text());
         }
     }
 

@@ -10,6 +10,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
+use cue::Cue;
 use futures::future::select_ok;
 use futures::{FutureExt, TryFutureExt};
 use host::Host;
@@ -90,7 +91,7 @@ impl Proxy {
     pub async fn survey(&self, wanted: Survey) -> Result<Outline> {
         let Survey { file, groups } = &wanted;
         let survey = async {
-            tracing::debug!(rare = "survey by a proxy", %file);
+            tracing::debug!(rare = Cue::SurveyByAProxy.text(), %file);
             self.servers.fetch_unknown(&self.meta, groups).await?;
             let outline = self.servers.outline(*file, groups).await?;
             // The client must then ask the groups itself, and so hear of their suspicion.

@@ -20,6 +20,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed, O
 use std::time::Duration;
 
 use bytes::Bytes;
+use cue::Cue;
 use layout::{Code, Stripe};
 use parking_lot::Mutex;
 use protocol::namespace::BAR_USE_TIMEOUT;
@@ -411,12 +412,12 @@ impl Writer {
         if !caller.is_alive() && !sabotaged(Sabotage::WriteForDeadCaller) {
             return Ok(Offered::Beneath(Version::default()));
         }
-        tracing::debug!(rare = "record offered", ?header);
+        tracing::debug!(rare = Cue::RecordOffered.text(), ?header);
         let (outcome, heard) =
             sender.send().await.inspect_err(|_| self.offer_backoff.lock().note_failure())?;
         // A compaction's floor can come between an offer and its second round.
         if outcome == Outcome::Declined || heard.floor > header.version {
-            tracing::debug!(rare = "offer declined", ?header);
+            tracing::debug!(rare = Cue::OfferDeclined.text(), ?header);
             self.offer_backoff.lock().note_failure();
             // To go above a truncate takes a caller that lives, which a buffered write may not have for long.
             return Ok(Offered::Beneath(if caller.has_returned() {
@@ -431,7 +432,7 @@ impl Writer {
         let is_misdated = self.is_misdated(servers, &header, drawn.elapsed(), &sender, &heard);
         sender.leave_stragglers().await;
         if is_misdated && caller.is_alive() {
-            tracing::debug!(rare = "write stamped again", ?header);
+            tracing::debug!(rare = Cue::WriteStampedAgain.text(), ?header);
             return Ok(Offered::Beneath(header.version));
         }
         Ok(Offered::Complete(header))
@@ -499,7 +500,7 @@ impl Writer {
             // A record with no bytes is staged too, because a settler counts fragments, even empty ones.
             if !sabotaged(Sabotage::SkipIntent) {
                 check_caller(has_returned)?;
-                tracing::debug!(rare = "fragments sent to be staged", ?header);
+                tracing::debug!(rare = Cue::FragmentsSentToBeStaged.text(), ?header);
                 let (_, heard) = sender.send().await?;
                 self.note_others_reach(&header, &heard);
                 draft.note_wishes(roster, &heard);
@@ -508,7 +509,7 @@ impl Writer {
                     && self.is_misdated(servers, &header, drawn.elapsed(), &sender, &heard)
                     && heard.highest.max(heard.floor) <= header.version
                 {
-                    tracing::debug!(rare = "write stamped again", ?header);
+                    tracing::debug!(rare = Cue::WriteStampedAgain.text(), ?header);
                     was_vacant = has_returned && !heard.overwrites;
                     if was_vacant {
                         // A higher version would need the caller. Later writers go above the first intent, and so above this.
@@ -528,7 +529,7 @@ impl Writer {
             }
             if above <= header.version {
                 check_caller(is_harmless)?;
-                tracing::debug!(rare = "record sent after its intent", ?header);
+                tracing::debug!(rare = Cue::RecordSentAfterItsIntent.text(), ?header);
                 draft.pinned.iter().for_each(|pinned| _ = pinned.sent_records.fetch_add(1, SeqCst));
                 let heard = sender.store().await?;
                 if let Some(pinned) = draft.pinned.as_ref().filter(|_| draft.precedes(heard.floor)) {
@@ -543,7 +544,7 @@ impl Writer {
                     return Ok(header);
                 }
             }
-            tracing::debug!(rare = "second round", ?header, ?above);
+            tracing::debug!(rare = Cue::SecondRound.text(), ?header, ?above);
             if floor > header.version {
                 lead.note_defeat(began.elapsed());
             }
@@ -682,6 +683,6 @@ pub(crate) async fn send_compaction(
     if stages_compactions(roster.group.code) && sender.send().await?.1.floor > header.version {
         return Err(Stop::Again);
     }
-    tracing::debug!(rare = "compaction sent", ?header);
+    tracing::debug!(rare = Cue::CompactionSent.text(), ?header);
     store(sender).await.map(drop)
 }

@@ -7,6 +7,7 @@
 use std::path::Path;
 use std::sync::Arc;
 
+use cue::Cue;
 use host::{Access, Host};
 
 use crate::disk::anchor::OldCopy;
@@ -90,7 +91,7 @@ fn load(
     let Replayed { changes, end, repair, .. } = log;
     let old_copy = options.anchors.as_ref().and_then(|anchors| anchors.judge(directory, identity, end.lsn));
     if let Some(old_copy) = old_copy.filter(|_| !is_next_lost) {
-        tracing::warn!(rare = "old copy noticed", "the directory has gone back in time: {old_copy}");
+        tracing::warn!(rare = Cue::OldCopyNoticed.text(), "the directory has gone back in time: {old_copy}");
         if on_loss == OnLoss::Refuse || on_loss == OnLoss::Salvage && old_copy == OldCopy::Unanchored {
             return Err(old_copy.into());
         }

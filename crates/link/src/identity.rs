@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use cue::Cue;
 use protocol::ClientId;
 use tokio::sync::SetOnce;
 
@@ -39,7 +40,7 @@ impl Identity {
     /// Records that a server or the leader has refused this mount as evicted.
     pub fn note_evicted(&self) {
         if self.evicted.set(()).is_ok() {
-            tracing::warn!(rare = "mount hears of its eviction", mount = %self.id, "{}", MetaError::Evicted);
+            tracing::warn!(rare = Cue::MountHearsOfItsEviction.text(), mount = %self.id, "{}", MetaError::Evicted);
         }
     }
 }

@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
+use cue::Cue;
 use host::Host;
 use parking_lot::Mutex;
 use protocol::position::Position;
@@ -203,7 +204,7 @@ impl Peer {
         let is_about_size =
             matches!(request, Request::Measure(_) | Request::WatchedMeasure(_) | Request::Survey(_));
         if is_about_size && self.gauge.lock().is_awaited() {
-            tracing::debug!(rare = "size asked past a busy link", server = %self.server);
+            tracing::debug!(rare = Cue::SizeAskedPastABusyLink.text(), server = %self.server);
             return &self.bypass;
         }
         &self.link

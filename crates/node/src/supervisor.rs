@@ -4,6 +4,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use cue::Cue;
 use host::{Host, Task};
 use parking_lot::Mutex;
 use protocol::cluster::Starting;
@@ -108,7 +109,7 @@ async fn keep(
             Ok(store) => serve(store, &door, &mut stop).await,
             Err(error) => {
                 if matches!(error, store::Error::Corrupt(_) | store::Error::Unreadable(_)) {
-                    tracing::debug!(rare = "records refused");
+                    tracing::debug!(rare = Cue::RecordsRefused.text());
                 }
                 Some(error)
             }
@@ -120,7 +121,7 @@ async fn keep(
         if timeout(pause, stop.changed()).await.is_ok() {
             return;
         }
-        tracing::debug!(rare = "store reopened");
+        tracing::debug!(rare = Cue::StoreReopened.text());
         opened = Store::open(&host, config.clone()).await;
     }
 }

@@ -5,6 +5,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use cue::Cue;
 use protocol::store::{
     Answer, Fetch, FetchRun, FetchedRun, MAX_RUN, MAX_RUN_BLOCKS, Priority, Rebuild, RebuildRun, Refusal,
 };
@@ -85,7 +86,7 @@ impl Server {
             self.pace.admit(*priority, bytes).await;
             Some((room, self.pace.await_link(*priority).await))
         };
-        let log = |_: &_| tracing::debug!(rare = "no time to decode", %group);
+        let log = |_: &_| tracing::debug!(rare = Cue::NoTimeToDecode.text(), %group);
         let queued = timeout(queue_time_max, queue).await.inspect_err(log);
         let (_room, turn) = queued.ok().flatten().ok_or(Refusal::NotReady)?;
         let items =

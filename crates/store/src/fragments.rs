@@ -6,6 +6,7 @@
 use std::ops::Range;
 
 use bytes::Bytes;
+use cue::Cue;
 use engine::Blob;
 use futures::FutureExt;
 use futures::future::{OptionFuture, join_all};
@@ -254,10 +255,10 @@ impl Server {
         }
         match unreadable {
             Some(error) => {
-                tracing::warn!(rare = "unreadable fragment", %group, %file, chunk = header.chunk(), %error, "cannot read a fragment; it will be healed")
+                tracing::warn!(rare = Cue::UnreadableFragment.text(), %group, %file, chunk = header.chunk(), %error, "cannot read a fragment; it will be healed")
             }
             None => {
-                tracing::warn!(rare = "rotten fragment", %group, %file, chunk = header.chunk(), "a fragment failed its checksum; it will be healed")
+                tracing::warn!(rare = Cue::RottenFragment.text(), %group, %file, chunk = header.chunk(), "a fragment failed its checksum; it will be healed")
             }
         }
         let mut traffic = self.traffic.lock();

@@ -8,6 +8,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use cue::Cue;
 use engine::Tables;
 use host::Task;
 use protocol::history::Era;
@@ -238,7 +239,7 @@ impl Seats {
         };
         let is_safe = group.lineage.includes(&known.lineage) || self.shard_id(group.id).is_none_or(keeps);
         if !is_safe && self.disputed.insert(group.id) {
-            tracing::error!(rare = "shard disputed", group = %group.id, epoch = %known.epoch,
+            tracing::error!(rare = Cue::ShardDisputed.text(), group = %group.id, epoch = %known.epoch,
 "keeping this group's fragments, unused: the restored metadata service chose the group's members without knowing of this epoch");
         }
         is_safe
@@ -566,7 +567,7 @@ impl Server {
     /// Frees the shards that it has for a group, if any.
     fn give_up(&self, seats: &mut Seats, tables: &mut Tables, group: GroupId) -> Result<()> {
         if let Some(shard_id) = seats.shard_ids.remove(&group) {
-            tracing::debug!(rare = "seat given up", %group);
+            tracing::debug!(rare = Cue::SeatGivenUp.text(), %group);
             seats.left_caught_up.remove(&shard_id);
             shard::close_earlier(tables, shard_id)?;
             shard::close(tables, shard_id);

@@ -6,6 +6,7 @@
 
 use std::collections::VecDeque;
 
+use cue::Cue;
 use engine::{Lsn, Tables};
 use protocol::history::Era;
 use protocol::position::{Account, Position};
@@ -74,7 +75,7 @@ impl Server {
         let (found, floor) = (progress.latest(), account.floor);
         if found < floor && !sabotaged(Sabotage::IgnoreDiskFloor) {
             tracing::warn!(
-                rare = "disk below its floor",
+                rare = Cue::DiskBelowItsFloor.text(),
                 ?found,
                 ?floor,
                 "this disk is older than it was; rejoining every group as a blank member"

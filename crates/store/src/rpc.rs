@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
+use cue::Cue;
 use engine::Growth;
 use futures::FutureExt;
 use futures::future::{BoxFuture, join_all, ready};
@@ -564,7 +565,7 @@ impl Server {
                     return Ok(Err(Refusal::Full));
                 }
                 if is_optional && !shard.has_room_for_truncate(file, fact)? {
-                    tracing::debug!(rare = "exhausted member misses a truncate", %file);
+                    tracing::debug!(rare = Cue::ExhaustedMemberMissesATruncate.text(), %file);
                     return Ok(Err(Refusal::Full));
                 }
                 // Any user can have files extended over failed writes, so those rows must not take the room to delete.

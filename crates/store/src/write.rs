@@ -4,6 +4,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use cue::Cue;
 use engine::{Growth, Prefetch};
 use futures::future::OptionFuture;
 use protocol::position::SignedPosition;
@@ -256,7 +257,7 @@ impl Server {
         }
         // A compaction changes no byte, so it passes.
         if !header.is_compaction() && shard.is_barred(header.file)? && !sabotaged(Sabotage::WriteUnderBar) {
-            tracing::debug!(rare = "write held back by a bar", file = %header.file);
+            tracing::debug!(rare = Cue::WriteHeldBackByABar.text(), file = %header.file);
             return Err(Refusal::Barred.into());
         }
         Ok(token)

@@ -6,6 +6,7 @@
 
 use std::time::Duration;
 
+use cue::Cue;
 use layout::Code;
 use protocol::meta::MIN_DOMAINS;
 use simhost::Dice;
@@ -23,16 +24,16 @@ pub(crate) const STORMS: usize = 6;
 const LONGEST_RECOVERY: Duration = Duration::from_secs(20);
 
 /// The rare paths at which seats and votes change hands, or a compaction is half done.
-pub(crate) const CUES: [&str; 9] = [
-    "registration",
-    "move",
-    "replace",
-    "took over from a former",
-    "fence lifted",
-    "formers released",
-    "compaction sent",
-    "new voter",
-    "voters changed",
+pub(crate) const CUES: [Cue; 9] = [
+    Cue::Registration,
+    Cue::Move,
+    Cue::Replace,
+    Cue::TookOverFromAFormer,
+    Cue::FenceLifted,
+    Cue::FormersReleased,
+    Cue::CompactionSent,
+    Cue::NewVoter,
+    Cue::VotersChanged,
 ];
 
 /// Faults that make seats and votes change hands, and destroy nothing.

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use client::MetaLink;
+use cue::Cue;
 use host::Host;
 use protocol::ServerId;
 use protocol::meta::MIN_DOMAINS;
@@ -217,7 +218,7 @@ impl Cluster {
     /// a new disk. Without rot a refusal is a bug, and the cluster is left to fail its checks.
     async fn replace_rotten_disks(&self) -> std::convert::Infallible {
         loop {
-            let node = self.world.next_rare("records refused").await;
+            let node = self.world.next_rare(Cue::RecordsRefused).await;
             let is_it = |daemon: &Rc<Daemon>| daemon.rots.get() && Some(&daemon.node) == node.as_ref();
             self.daemons().into_iter().filter(is_it).for_each(|daemon| daemon.node.wipe());
         }
@@ -269,7 +270,7 @@ async fn run(host: &Host, config: node::Config, role: Role, terminate: &Notify) 
     };
     until_terminated(daemon.failed(), terminate).await?;
     daemon.stop().await;
-    tracing::debug!(rare = "clean stop");
+    tracing::debug!(rare = Cue::CleanStop.text());
     Ok(())
 }
 

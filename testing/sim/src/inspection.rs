@@ -7,6 +7,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use client::Stripes;
+use cue::Cue;
 use futures::future::try_join_all;
 use layout::{Piece, Seat};
 
@@ -299,8 +300,8 @@ fn check_none_covered(piece: &Piece, found: &Found) -> Result<(), String> {
 pub(crate) async fn await_emptiness(cluster: &Cluster) -> Result<(), Failure> {
     // Damaged files are kept on purpose. But only rot, or two faults in one batch, may lead to that. A tear or one bad sector may not.
     // A voter from before a restore is kept under the same name.
-    let was_restored = cluster.world.count_rare("service restored") > 0;
-    let has_old_copy = cluster.world.count_rare("old copy noticed") > 0;
+    let was_restored = cluster.world.count_rare(Cue::ServiceRestored) > 0;
+    let has_old_copy = cluster.world.count_rare(Cue::OldCopyNoticed) > 0;
     if has_old_copy && !cluster.may_be_old_copies.get() && !cluster.plan.has(crate::faults::Fault::Rot) {
         return Err(Failure::Error("a sound directory was taken for an old copy".into()));
     }

@@ -113,12 +113,12 @@ fn replay(sweep: &Sweep, verbosity: u8) -> bool {
 }
 
 fn search(sweep: &Sweep, extra_seeds: Option<u64>) -> bool {
-    let (totals, declared) = (sweep.run(), rare::declared());
+    let totals = sweep.run();
     let end = sweep.seeds.end;
     let extra = Sweep { seeds: end..end.saturating_add(extra_seeds.unwrap_or(0)), ..sweep.clone() };
-    let totals = extra.run_until(totals, |totals| totals.rare.missing(&declared).next().is_none());
-    totals.rare.print(&declared);
-    let is_covered = extra_seeds.is_none() || totals.rare.check(&declared);
+    let totals = extra.run_until(totals, |totals| totals.rare.missing().next().is_none());
+    totals.rare.print();
+    let is_covered = extra_seeds.is_none() || totals.rare.check();
     println!("{totals}");
     if let Some((seed, _)) = totals.failures.first_key_value() {
         println!("replay one by running this again with: --from {seed} --trace");

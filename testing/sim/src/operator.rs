@@ -11,6 +11,7 @@ use std::convert::Infallible;
 use std::time::Duration;
 
 use client::VoterState;
+use cue::Cue;
 use protocol::cluster::{AcceptLosses, Retire, Retirement};
 use protocol::meta::Leftovers;
 use protocol::status::{ServerStatus, Status};
@@ -87,7 +88,7 @@ async fn remove_servers(cluster: &Cluster) -> Infallible {
         let awaited = status.servers.iter().filter(|it| it.awaited && is_destroyed(it) && may_force(*it));
         let named: BTreeSet<_> = awaited.map(|server| server.id).collect();
         for &server in named.intersection(&named_before) {
-            tracing::debug!(rare = "awaited server removed", %server);
+            tracing::debug!(rare = Cue::AwaitedServerRemoved.text(), %server);
             let _forcing = cluster.excuses.disturb(crate::excuses::Target::Force);
             let answer =
                 cluster.service().call(Retire { server, how: Retirement::ForceTrustingClocks }).await;

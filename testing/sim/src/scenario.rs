@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use checker::{Summary, Violation};
+use cue::Cue;
 use futures::future::{LocalBoxFuture, OptionFuture};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, TryStreamExt};
@@ -49,7 +50,7 @@ pub struct Report {
     /// How much was judged, or what went wrong.
     pub outcome: Result<Summary, Failure>,
     /// How often each rare path was taken.
-    pub rare: BTreeMap<String, u64>,
+    pub rare: BTreeMap<Cue, u64>,
     /// The same for every exact replay.
     pub fingerprint: u64,
     /// How much simulated time passed.
@@ -123,7 +124,7 @@ fn play_boxed(
     let scenario = async |world: World| Box::pin(run(&world, plan(world.dice()), trouble)).await;
     let simhost::Run { outcome, rare, fingerprint, elapsed } = simhost::run(seed, tracing, scenario);
     // The store survives this by opening its records again, so no other check might notice.
-    let outcome = match rare.contains_key("broken invariant") {
+    let outcome = match rare.contains_key(&Cue::BrokenInvariant) {
         true => Err(Failure::Error("a store's invariant broke".into())),
         false => outcome.unwrap_or_else(|abort| Err(abort.into())),
     };
@@ -259,7 +260,7 @@ async fn use_up(cluster: &Cluster, worker: &mut Worker, name: &str) -> Result<()
     let span = cluster.plan.span;
     let read_all = async {
         worker.create(name, false).await?;
-        if cluster.world.count_rare("file extended over a write in doubt") > 0 {
+        if cluster.world.count_rare(Cue::FileExtendedOverAWriteInDoubt) > 0 {
             worker.redo_unfinished_writes().await?;
         }
         worker.read(0, worker.stat().await? + 1).await?;

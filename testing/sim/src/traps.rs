@@ -4,6 +4,7 @@
 
 use std::time::Duration;
 
+use cue::Cue;
 use futures::FutureExt;
 use futures::future::{join, join3};
 use protocol::watch::SERVER_TERM;
@@ -286,7 +287,7 @@ pub(crate) async fn after_intent<T>(
     trouble: impl FnOnce(),
 ) -> T {
     let (world, servers) = (&cluster.world, servers(cluster));
-    let stagings = || world.count_rare("fragments sent to be staged");
+    let stagings = || world.count_rare(Cue::FragmentsSentToBeStaged);
     servers.iter().for_each(|server| world.cut(server, machine));
     // Requests and answers pass in turns, until the answers have begun no round of staging.
     let rounds = async {
@@ -395,11 +396,11 @@ pub(crate) async fn write_late(cluster: &Cluster, workload: &Workload) -> Result
             worker.write(offset * 2, 1).await.expect("all is well");
         }
         // The compaction's record misses one member, and the write fills a hole in it and gets no second round.
-        let compactor = world.next_rare("compaction sent").await.expect("a server logs that");
+        let compactor = world.next_rare(Cue::CompactionSent).await.expect("a server logs that");
         let unreached = servers.iter().find(|server| **server != compactor).expect("there are four").clone();
         world.cut(&compactor, &unreached);
         servers.iter().for_each(|server| world.mend(&writer, server));
-        world.next_rare("second round").await;
+        world.next_rare(Cue::SecondRound).await;
         writer.reset_connections(1.0);
         (compactor, unreached)
     };
@@ -432,13 +433,13 @@ pub(crate) async fn fill_in_late(cluster: &Cluster, workload: &Workload) -> Resu
     let (compactor, image) = (own[0].clone(), own[0].snapshot());
     writer.reset_connections(1.0);
     others.iter().for_each(|other| world.mend(&writer, other));
-    world.next_rare("settled by dropping").await;
+    world.next_rare(Cue::SettledByDropping).await;
     sleep(SECOND).await;
     for offset in 0..40 {
         worker.write(offset * 2, 1).await.expect("all is well");
     }
     // The compactor comes back with a disk that has no floor, and has that write.
-    assert!(world.next_rare("compaction sent").await.is_some_and(|sender| sender == compactor));
+    assert!(world.next_rare(Cue::CompactionSent).await.is_some_and(|sender| sender == compactor));
     others.iter().for_each(|other| world.cut(other, &compactor));
     sleep(SECOND / 10).await;
     compactor.restore(image);
@@ -448,7 +449,7 @@ pub(crate) async fn fill_in_late(cluster: &Cluster, workload: &Workload) -> Resu
     let members: Vec<_> = members.map(|&member| member.clone()).collect();
     set_paths(cluster, false, &members[..1], &members[1..]);
     others.iter().for_each(|other| world.mend(other, &compactor));
-    world.next_rare("inherited a header").await;
+    world.next_rare(Cue::InheritedAHeader).await;
     sleep(SECOND * 2).await;
     let mend = sleep(SECOND * 20).map(|()| set_paths(cluster, true, &members[..1], &members[1..]));
     join(worker.read(0, 40), mend).await;

@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use std::fmt::{Debug, Write};
 use std::sync::{Arc, Once};
 
+use cue::Cue;
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 use tracing::field::{Field, Visit};
@@ -29,9 +30,9 @@ pub enum Tracing {
 
 struct Log {
     start: Instant,
-    rare: BTreeMap<String, u64>,
+    rare: BTreeMap<Cue, u64>,
     /// Those who wait for a rare event, to be told which machine logged it.
-    waiting: Vec<(String, oneshot::Sender<Option<Arc<str>>>)>,
+    waiting: Vec<(Cue, oneshot::Sender<Option<Arc<str>>>)>,
 }
 
 thread_local! {
@@ -52,19 +53,19 @@ pub(crate) fn begin(tracing: Tracing) {
     LOG.set(Some(Log { start: Instant::now(), rare: BTreeMap::new(), waiting: Vec::new() }));
 }
 
-pub(crate) fn end() -> BTreeMap<String, u64> {
+pub(crate) fn end() -> BTreeMap<Cue, u64> {
     TRACING.set(Tracing::Off);
     LOG.take().map(|log| log.rare).unwrap_or_default()
 }
 
-pub(crate) fn count_rare(path: &str) -> u64 {
-    LOG.with_borrow(|log| log.as_ref()?.rare.get(path).copied()).unwrap_or(0)
+pub(crate) fn count_rare(path: Cue) -> u64 {
+    LOG.with_borrow(|log| log.as_ref()?.rare.get(&path).copied()).unwrap_or(0)
 }
 
 /// Resolves when a rare event is next logged, with the name of the machine that logged it.
-pub(crate) async fn next_rare(path: &str) -> Option<Arc<str>> {
+pub(crate) async fn next_rare(path: Cue) -> Option<Arc<str>> {
     let (tell, told) = oneshot::channel();
-    LOG.with_borrow_mut(|log| log.as_mut().map(|log| log.waiting.push((path.to_owned(), tell))));
+    LOG.with_borrow_mut(|log| log.as_mut().map(|log| log.waiting.push((path, tell))));
     told.await.ok()?
 }
 
@@ -157,13 +158,14 @@ impl Subscriber for Tracer {
 
 struct Line {
     text: Option<String>,
-    rare: Option<String>,
+    rare: Option<Cue>,
 }
 
 impl Visit for Line {
     fn record_str(&mut self, field: &Field, value: &str) {
         if field.name() == "rare" {
-            self.rare = Some(value.to_owned());
+            let cue = Cue::ALL.iter().find(|cue| cue.text() == value);
+            self.rare = Some(*cue.unwrap_or_else(|| panic!("add {value:?} to the cues")));
         }
         self.record_debug(field, &format_args!("{value}"));
     }

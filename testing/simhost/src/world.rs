@@ -5,6 +5,7 @@ use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
 use std::time::Duration;
 
+use cue::Cue;
 use futures::FutureExt;
 use parking_lot::Mutex;
 use tokio::runtime::{Builder, RngSeed};
@@ -39,7 +40,7 @@ pub struct Run<T> {
     /// The scenario's result.
     pub outcome: Result<T, Abort>,
     /// How often each `rare` event was logged.
-    pub rare: BTreeMap<String, u64>,
+    pub rare: BTreeMap<Cue, u64>,
     /// A digest of which machine ran at which time, all through. An exact replay has the same.
     pub fingerprint: u64,
     /// How much simulated time passed.
@@ -113,7 +114,7 @@ impl World {
     }
 
     /// How often this `rare` event has been logged so far.
-    pub fn count_rare(&self, path: &str) -> u64 {
+    pub fn count_rare(&self, path: Cue) -> u64 {
         trace::count_rare(path)
     }
 
@@ -123,7 +124,7 @@ impl World {
     }
 
     /// Waits until some machine logs this `rare` event, so that a fault can strike just then.
-    pub async fn next_rare(&self, path: &str) -> Option<Node> {
+    pub async fn next_rare(&self, path: Cue) -> Option<Node> {
         Some(self.node(&trace::next_rare(path).await?))
     }
 

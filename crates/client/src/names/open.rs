@@ -1,6 +1,7 @@
 //! Opening files: one commit for a client's first descriptor on a file, unless it reads under a spare hold. For the others there is
 //! only a check of the mode, which root skips.
 
+use cue::Cue;
 use futures::future::{OptionFuture, join};
 use protocol::FileId;
 use protocol::namespace::{
@@ -210,7 +211,7 @@ impl Client {
 
     /// Takes a hold that ends other clients' permits to buffer a file, and waits for their buffers.
     pub(super) async fn recall_permits(&self, id: FileId) -> Result<Committed<'_>> {
-        tracing::debug!(rare = "truncate recalls permits", file = %id);
+        tracing::debug!(rare = Cue::TruncateRecallsPermits.text(), file = %id);
         // The caller gets nothing from this open, and may have no right to read.
         let (root, access) = (self.as_user(Credentials::ROOT), Access::READ);
         let open = |hold, intent| root.ask(Open { id, access, truncate: false, hold, intent, bar: None });

@@ -5,6 +5,7 @@
 
 use std::time::Duration;
 
+use cue::Cue;
 use protocol::FileId;
 use protocol::namespace::{
     AwaitCut, BAR_REQUEST_HOLD, Body, Inode, RaiseBar, Refusal, WitnessCut, WriteBarrier,
@@ -75,7 +76,7 @@ impl Client {
             match Box::pin(attempt).await {
                 Err(Error::Refused(Refusal::Buffered(id))) => recall = Some(self.recall_permits(id).await?),
                 Err(Error::Refused(Refusal::Unbarred(id))) => {
-                    tracing::debug!(rare = "truncate missed its bar", file = %id);
+                    tracing::debug!(rare = Cue::TruncateMissedItsBar.text(), file = %id);
                     missed = missed.saturating_add(1);
                     if first_miss.get_or_insert_with(Instant::now).elapsed()
                         > self.servers().options().deadline

@@ -19,6 +19,7 @@ use std::collections::BTreeSet;
 use std::mem;
 use std::sync::Arc;
 
+use cue::Cue;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use protocol::namespace::{CloseAndReport, Fence, Hold, HoldId, LeaseId, Refusal};
@@ -209,7 +210,7 @@ impl Session {
     }
 
     async fn let_locks_leave(self: Arc<Self>, lease: LeaseId, file: FileId) {
-        tracing::debug!(rare = "lock waits for its changes", %file);
+        tracing::debug!(rare = Cue::LockWaitsForItsChanges.text(), %file);
         loop {
             let finished = tokio::select! {
                 biased;
@@ -245,11 +246,11 @@ impl Session {
 
     async fn make_harmless(&self, lease: LeaseId, file: FileId, failed: &InDoubt) -> Result<()> {
         for holds in failed.requests.chunks(MAX_HOLDS).filter(|_| !sabotaged(Sabotage::CancelNoTruncate)) {
-            tracing::debug!(rare = "truncate cancelled for an unlock", %file);
+            tracing::debug!(rare = Cue::TruncateCancelledForAnUnlock.text(), %file);
             self.patient.call(CloseAndReport::new(lease, holds.iter().map(|&hold| (hold, None)))).await??;
         }
         if !failed.groups.is_empty() {
-            tracing::debug!(rare = "write fenced for an unlock", %file);
+            tracing::debug!(rare = Cue::WriteFencedForAnUnlock.text(), %file);
             self.patient.call(Fence { file, groups: failed.groups.iter().copied().collect() }).await?;
         }
         Ok(())

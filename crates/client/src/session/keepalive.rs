@@ -4,6 +4,7 @@ use std::mem;
 use std::sync::Arc;
 use std::time::Duration;
 
+use cue::Cue;
 use futures::future::join_all;
 use protocol::history::Era;
 use protocol::namespace::{
@@ -135,7 +136,7 @@ impl Session {
     pub fn note_lapse(&self, lease: LeaseId) {
         let mut state = self.state.lock();
         if state.lease == Some(lease) {
-            tracing::warn!(rare = "client outlived its lease", "the lease lapsed; its locks are lost");
+            tracing::warn!(rare = Cue::ClientOutlivedItsLease.text(), "the lease lapsed; its locks are lost");
             self.lose_lease(&mut state);
         }
     }

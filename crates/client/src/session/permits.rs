@@ -10,6 +10,7 @@ use std::collections::BTreeSet;
 use std::mem;
 use std::sync::Arc;
 
+use cue::Cue;
 use protocol::namespace::{
     Access, AwaitNotices, AwaitRecall, Body, Describe, Exchange, Grant, Hold, HoldId, Inode, Intent,
     LEASE_TIME, Notices, Permit, PermitId, Refusal, Usage,
@@ -237,7 +238,7 @@ impl Session {
         }
         state.permits.denied.retain(|file| !offers.contains(file));
         for file in offers {
-            tracing::debug!(rare = "permit offered after a denial", %file);
+            tracing::debug!(rare = Cue::PermitOfferedAfterADenial.text(), %file);
             // An offer may have crossed a grant.
             state.permit_of(file).into_iter().for_each(|permit| permit.has_asked &= permit.held.is_some());
             self.review_permit(state, file);

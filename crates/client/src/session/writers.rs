@@ -9,6 +9,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
+use cue::Cue;
 use parking_lot::Mutex;
 use protocol::allocation::WriterReport;
 use protocol::history::Era;
@@ -133,7 +134,7 @@ impl Session {
                     writer.end();
                 }
                 if fenced.contains(&earlier.id) {
-                    tracing::warn!(rare = "writer fenced", %file, "this file is gone, or another job has taken it over; the descriptors that were open here can no longer change it");
+                    tracing::warn!(rare = Cue::WriterFenced.text(), %file, "this file is gone, or another job has taken it over; the descriptors that were open here can no longer change it");
                     writer.standing.is_fenced.store(true, SeqCst);
                 }
             }

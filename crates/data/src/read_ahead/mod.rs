@@ -21,6 +21,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
+use cue::Cue;
 use futures::FutureExt;
 use futures::future::{BoxFuture, ready};
 use host::{Task, expendable};
@@ -161,7 +162,7 @@ impl Reader {
         let parts = self.advance(file, &read)?;
         let bytes = blocks::bytes(&parts, &read).await;
         match bytes {
-            Ok(_) => tracing::debug!(rare = "read from read-ahead"),
+            Ok(_) => tracing::debug!(rare = Cue::ReadFromReadAhead.text()),
             // One lost packet can cause this, so the run goes on, and keeps the blocks that others keep the time for.
             Err(Miss::Untimed) => self.read_ahead.0.lock().blocks.dismiss_timekeepers_of(&parts),
             Err(Miss::Unfetched) => {

@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use bytes::Bytes;
+use cue::Cue;
 use host::{BLOCK, DiskFile};
 
 use crate::disk::aligned::AlignedBuffer;
@@ -36,7 +37,10 @@ pub(crate) fn read_or_zeros(file: &dyn DiskFile, name: &str, range: Range<u64>) 
                     format!("more than {UNREADABLE_MAX} blocks of `{name}` cannot be read: {error}");
                 return Err(Error::Unreadable(problem));
             }
-            tracing::warn!(rare = "unreadable block", "cannot read `{name}` at offset {offset}: {error}");
+            tracing::warn!(
+                rare = Cue::UnreadableBlock.text(),
+                "cannot read `{name}` at offset {offset}: {error}"
+            );
             block.fill(0);
             unreadable.push(offset);
         }

@@ -8,6 +8,7 @@
 
 use std::io::ErrorKind::{NotFound, PermissionDenied};
 
+use cue::Cue;
 use host::{Access, BLOCK};
 
 use crate::disk::directory::{BALLAST, Directory, INCOMPLETE, INDEX_SUSPECT, Stage};
@@ -175,7 +176,7 @@ pub(crate) fn mend(directory: &Directory, identity: Identity) -> Result<()> {
             Some(Err(error)) => return Err(error),
             None => "it is missing".to_owned(),
         };
-        tracing::warn!(rare = "format file mended", "writing the file `{name}` again: {problem}");
+        tracing::warn!(rare = Cue::FormatFileMended.text(), "writing the file `{name}` again: {problem}");
         write(directory, name, identity)?;
     }
     Ok(())

@@ -11,6 +11,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use cue::Cue;
 use futures::future::BoxFuture;
 use host::{Access, Disk, DiskFile, Host, Space};
 use parking_lot::Mutex;
@@ -87,7 +88,7 @@ impl Watchdog {
             let (hung_call, dir) = (watchdog.hung_call(), watchdog.path.display());
             match hung_call {
                 Some(call) if !was_hung => tracing::error!(
-                    rare = "hung disk", %dir,
+                    rare = Cue::HungDisk.text(), %dir,
                     "the disk hangs: a {call} has not returned for {HUNG_AFTER:?}, and this node counts as down until it does"
                 ),
                 None if was_hung => tracing::warn!(%dir, "the disk answers again"),

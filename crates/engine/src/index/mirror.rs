@@ -14,6 +14,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
 
 use bytes::Bytes;
+use cue::Cue;
 use host::{Access, BLOCK, DiskFile};
 use parking_lot::Mutex;
 use protocol::{Sabotage, sabotaged};
@@ -140,7 +141,7 @@ impl Mirror {
         let Some(header) = first.max(second) else { return Ok(None) };
         for (name, _) in FILES.into_iter().zip([first, second]).filter(|(_, found)| found.is_none()) {
             tracing::warn!(
-                rare = "index rebuilt",
+                rare = Cue::IndexRebuilt.text(),
                 "the file `{name}` is missing or has no header, and will be made again"
             );
         }

@@ -16,6 +16,7 @@ use crate::state::Shared;
 use crate::wal::gc;
 use crate::wal::parity::Parity;
 use crate::wal::segments::SegmentId;
+use cue::Cue;
 
 const LEAVES_PER_STEP: usize = 1024;
 const FULL_RETRY: Duration = Duration::from_secs(10);
@@ -105,7 +106,7 @@ async fn compare(shared: &Arc<Shared>) -> Result<()> {
     }
     for (name, pages) in FILES.into_iter().zip(repaired).filter(|&(_, pages)| pages > 0) {
         tracing::warn!(
-            rare = "index rebuilt",
+            rare = Cue::IndexRebuilt.text(),
             pages,
             "rebuilt the index where the file `{name}` was damaged, missing or old"
         );

@@ -18,6 +18,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
+use cue::Cue;
 use host::Access;
 use parking_lot::Mutex;
 use tokio::sync::watch;
@@ -95,7 +96,7 @@ pub(crate) fn run(
         index.install()?;
     }
     format::set_stage(directory, identity, Stage::Current)?;
-    tracing::info!(rare = "migrated", dir = %report.path.display(), "migrated to format {DISK_VERSION}");
+    tracing::info!(rare = Cue::Migrated.text(), dir = %report.path.display(), "migrated to format {DISK_VERSION}");
     Ok(())
 }
 

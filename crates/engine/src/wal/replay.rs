@@ -17,6 +17,7 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 
 use bytes::Bytes;
+use cue::Cue;
 use host::BLOCK;
 use protocol::{Sabotage, sabotaged};
 
@@ -224,7 +225,7 @@ impl Log<'_> {
 pub(crate) fn report_repair(part: &str, Position { segment, offset }: Position) {
     let name = segment.name();
     tracing::warn!(
-        rare = "batch read from its copy",
+        rare = Cue::BatchReadFromItsCopy.text(),
         "using the second copy of the {part} at offset {offset} of `{name}`"
     );
 }

@@ -1,5 +1,6 @@
 //! The writes with which opening acts on damage to the log.
 
+use cue::Cue;
 use host::Access;
 
 use crate::disk::aligned::AlignedBuffer;
@@ -41,7 +42,7 @@ pub(crate) fn write_repair(
 ) -> Result<()> {
     let (name, file, start) = (at.segment.name(), segments.writer(at.segment)?, block_floor(at.offset));
     tracing::warn!(
-        rare = "last batch repaired",
+        rare = Cue::LastBatchRepaired.text(),
         "repairing the block at offset {start} of `{name}` from parity"
     );
     let (found, _) = read_or_zeros(&*file, &name, start..start + BLOCK_BYTES)?;
@@ -59,7 +60,7 @@ pub(crate) fn set_rest_aside(directory: &Directory, segments: &Segments, end: Po
     let prefix = format::prefix_for(directory, &Vec::from_iter(rest.iter().map(|segment| segment.name())))?;
     let (name, source) = (end.segment.name(), segments.reader(end.segment)?);
     tracing::error!(
-        rare = "log salvaged",
+        rare = Cue::LogSalvaged.text(),
         "both copies of the batch at offset {} of `{name}` are damaged; going on without it and the changes after it, \
          whose bytes are kept as `{prefix}*`",
         end.offset

@@ -6,6 +6,7 @@
 use std::convert::Infallible;
 use std::time::Duration;
 
+use cue::Cue;
 use link::MetaLink;
 use protocol::backup::{BackupKept, LogPage, LogPlace, ReadLog, RenewBackup};
 use tokio::time::{Instant, sleep, sleep_until};
@@ -102,7 +103,7 @@ impl Keeper<'_> {
     /// Copies the tables, unless the leader's disk is full. The old backup is kept up to date meanwhile.
     async fn renew(&mut self) -> Result<Option<u64>, BackupError> {
         let Some(view) = self.link.call(RenewBackup).await? else { return Ok(None) };
-        tracing::debug!(rare = "backup copies the tables", files = view.info.files);
+        tracing::debug!(rare = Cue::BackupCopiesTheTables.text(), files = view.info.files);
         let mut download = Download::new(self.link.clone(), &view);
         let (mut length, mut end, mut followed) = (0, view.end, Instant::now());
         while let Some(bytes) = download.next().await? {
@@ -110,7 +111,7 @@ impl Keeper<'_> {
             if download.has_more() && followed.elapsed() >= FOLLOW_PERIOD {
                 let page = self.read_log(end).await?;
                 if !page.entries.is_empty() {
-                    tracing::debug!(rare = "backup takes entries among its pages");
+                    tracing::debug!(rare = Cue::BackupTakesEntriesAmongItsPages.text());
                     download.push_frame(&page.entries);
                 }
                 end = page.end;

@@ -9,6 +9,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use cue::Cue;
 use engine::RowRoom;
 use parking_lot::Mutex;
 use protocol::ServerId;
@@ -167,7 +168,7 @@ impl Service {
         let mut budget = self.admission.budget.lock();
         for voter in short.iter().filter(|voter| !budget.short.contains(voter)) {
             tracing::warn!(
-                rare = "voter short of room",
+                rare = Cue::VoterShortOfRoom.text(),
                 address = voter.address,
                 "a voter has no room for more metadata"
             );

@@ -9,6 +9,7 @@
 
 use std::collections::BTreeSet;
 
+use cue::Cue;
 use engine::{Error, Table, Tables};
 use layout::{Code, GroupId};
 use protocol::cluster::CodeError;
@@ -93,7 +94,7 @@ impl Service {
         if self.leader.peek(exists)? {
             return Ok(Err(CodeError::Impossible(format!("{code} came into use again meanwhile"))));
         }
-        tracing::info!(rare = "code removed", %code, "an administrator has removed a code");
+        tracing::info!(rare = Cue::CodeRemoved.text(), %code, "an administrator has removed a code");
         Ok(Ok(()))
     }
 }

@@ -5,6 +5,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use cue::Cue;
 use futures::{StreamExt, TryStreamExt, stream};
 use layout::GroupId;
 use protocol::cluster::NewEpoch;
@@ -83,7 +84,7 @@ impl Service {
         before: ClusterSnapshot,
     ) -> Result<(), NotLeader> {
         let ids = BTreeSet::from_iter(files.iter().map(|&(_, group)| group));
-        tracing::debug!(rare = "groups fenced for a lock", groups = ids.len());
+        tracing::debug!(rare = Cue::GroupsFencedForALock.text(), groups = ids.len());
         let mut old: Vec<&Group> = ids.iter().filter_map(|&id| before.roster.group(id)).collect();
         while !old.is_empty() {
             let roster = self.roster()?;

@@ -5,6 +5,7 @@
 
 use std::collections::BTreeSet;
 
+use cue::Cue;
 use layout::{Code, GroupId};
 use protocol::cluster::{CodeError, SetCode};
 use protocol::meta::RequestId;
@@ -50,7 +51,7 @@ impl Service {
         let (code, first_code) = (request.code, request.first_code.filter(|&first| first != request.code));
         let added = self.add_codes(&Vec::from_iter(std::iter::once(code).chain(first_code))).await?;
         if added.is_ok() {
-            tracing::info!(rare = "code set", %code, ?first_code, "an administrator sets the code of new files");
+            tracing::info!(rare = Cue::CodeSet.text(), %code, ?first_code, "an administrator sets the code of new files");
             self.propose(Some(id), Command::SetCode { code, first_code }).await?;
         }
         Ok(added)

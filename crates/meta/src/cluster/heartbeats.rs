@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use cue::Cue;
 use protocol::cluster::{Heartbeat, HeartbeatReply, Register, Registered, SeatReport};
 use protocol::meta::{AddressError, Process, RequestId};
 use protocol::quorum::MemberState;
@@ -149,7 +150,7 @@ impl Service {
         // The run that has just ended may have reported a position since the floors last rose.
         self.raise_reported_floors().await?;
         let address = request.address.clone();
-        tracing::info!(rare = "registration", %server, address = request.address, "a storage server registers");
+        tracing::info!(rare = Cue::Registration.text(), %server, address = request.address, "a storage server registers");
         {
             let mut attendance = self.attendance.lock();
             let report = Arc::new(Heartbeat { server, boot, space, ..Heartbeat::default() });

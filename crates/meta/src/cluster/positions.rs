@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use cue::Cue;
 use engine::{Error, Tables};
 use protocol::position::{Account, Position, RaiseFloor, RaiseFloors};
 use protocol::{Boot, ServerId};
@@ -87,7 +88,7 @@ impl Service {
             rising.extend((known.floor < raise.floor).then_some(raise));
         }
         if !rising.is_empty() {
-            tracing::debug!(rare = "floors raised", servers = rising.len());
+            tracing::debug!(rare = Cue::FloorsRaised.text(), servers = rising.len());
             self.leader.propose(None, Command::RaiseFloors(rising)).await?;
         }
         Ok(())

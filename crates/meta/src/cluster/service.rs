@@ -8,6 +8,7 @@ use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use bytes::Bytes;
+use cue::Cue;
 use data::Servers;
 use parking_lot::Mutex;
 use protocol::ServerId;
@@ -349,16 +350,16 @@ fn narrate(survey: &ClusterSnapshot, command: &Command) {
 fn narrate_amendment(survey: &ClusterSnapshot, GroupChange { at, released, successors, .. }: &GroupChange) {
     let Some(group) = survey.roster.group(at.group) else { return };
     for seat in released.iter() {
-        tracing::debug!(rare = "formers released", group = %group.id, epoch = %at.epoch.next(), %seat);
+        tracing::debug!(rare = Cue::FormersReleased.text(), group = %group.id, epoch = %at.epoch.next(), %seat);
     }
     for &(seat, to) in successors {
         let from = group.member(seat).server;
         if survey.roster.lost_seats.get(&(group.id, to)) == Some(&seat) {
-            tracing::info!(rare = "seat given back", group = %group.id, epoch = %at.epoch.next(), %seat, %from, %to, "giving a seat back");
+            tracing::info!(rare = Cue::SeatGivenBack.text(), group = %group.id, epoch = %at.epoch.next(), %seat, %from, %to, "giving a seat back");
         } else if survey.is_up(from) {
-            tracing::info!(rare = "move", group = %group.id, epoch = %at.epoch.next(), %seat, %from, %to, "moving a seat");
+            tracing::info!(rare = Cue::Move.text(), group = %group.id, epoch = %at.epoch.next(), %seat, %from, %to, "moving a seat");
         } else {
-            tracing::warn!(rare = "replace", group = %group.id, epoch = %at.epoch.next(), %seat, %from, %to, "rebuilding a seat");
+            tracing::warn!(rare = Cue::Replace.text(), group = %group.id, epoch = %at.epoch.next(), %seat, %from, %to, "rebuilding a seat");
         }
     }
 }

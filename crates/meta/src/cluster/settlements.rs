@@ -14,6 +14,7 @@ use std::collections::BTreeSet;
 use std::ops::RangeBounds;
 use std::time::Duration;
 
+use cue::Cue;
 use engine::{Error, Tables};
 use futures::future::try_join_all;
 use protocol::cluster::{ListSettled, SettleFiles};
@@ -78,9 +79,9 @@ impl Service {
                 if sealed.is_empty() {
                     break;
                 }
-                tracing::debug!(rare = "staged fragments sealed", items = sealed.len());
+                tracing::debug!(rare = Cue::StagedFragmentsSealed.text(), items = sealed.len());
                 self.leader.propose(None, Command::NoteSettled(sealed.clone())).await?;
-                tracing::debug!(rare = "settlement committed");
+                tracing::debug!(rare = Cue::SettlementCommitted.text());
                 let roster = self.roster()?;
                 let overtaken = sealed
                     .into_iter()

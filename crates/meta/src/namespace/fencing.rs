@@ -15,6 +15,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use cue::Cue;
 use futures::future::try_join_all;
 use parking_lot::Mutex;
 use protocol::meta::RequestId;
@@ -239,7 +240,7 @@ impl Fencing<'_> {
             if sabotaged(Sabotage::FenceNoWriters)
                 || self.cluster.deliver_token(file, &layout, width, token).await?
             {
-                tracing::info!(rare = "writers fenced", %file, %token, "fenced the writers whose leases have lapsed");
+                tracing::info!(rare = Cue::WritersFenced.text(), %file, %token, "fenced the writers whose leases have lapsed");
                 self.propose(None, Change::TokenComplete(file, token)).await?;
             }
         }

@@ -21,6 +21,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use cue::Cue;
 use engine::Tables;
 use futures::StreamExt;
 use futures::future::try_join_all;
@@ -430,7 +431,7 @@ impl Leases {
     }
 
     async fn lapse(&self, groups: ToFence, leases: Vec<LeaseId>) -> Result<(), NotLeader> {
-        tracing::debug!(rare = "lease lapsed", ?leases, fenced = ?groups);
+        tracing::debug!(rare = Cue::LeaseLapsed.text(), ?leases, fenced = ?groups);
         if !groups.is_empty() {
             tokio::select! {
                 biased;

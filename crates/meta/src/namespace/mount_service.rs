@@ -7,6 +7,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
+use cue::Cue;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
@@ -121,7 +122,7 @@ impl Mounts {
             let mounts = self.clone();
             let begin = move |&is_evicted: &bool| {
                 if is_evicted {
-                    tracing::warn!(rare = "mount evicted", mount = %id, "an operator has evicted a mount");
+                    tracing::warn!(rare = Cue::MountEvicted.text(), mount = %id, "an operator has evicted a mount");
                     mounts.eviction_due.notify_one();
                 }
             };

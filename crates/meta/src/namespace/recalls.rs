@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
+use cue::Cue;
 use engine::Tables;
 use parking_lot::Mutex;
 use protocol::FileId;
@@ -81,7 +82,7 @@ impl Recalls {
         let _turn = turn.lock().await;
         let mut permit_ended = self.permit_ended.subscribe();
         while self.start([file])? {
-            tracing::debug!(rare = "open waits for a recall", %file);
+            tracing::debug!(rare = Cue::OpenWaitsForARecall.text(), %file);
             let _timed_out = timeout(RECHECK_INTERVAL, permit_ended.changed()).await;
         }
         Ok(())

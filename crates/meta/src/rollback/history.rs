@@ -13,6 +13,7 @@
 use std::time::Duration;
 
 use consensus::Leadership;
+use cue::Cue;
 use engine::{Error, Table, Tables};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
@@ -160,7 +161,7 @@ fn move_past(tables: &mut Tables, forgotten: Option<Era>) -> Result<(), Error> {
     };
     let era = forgotten.next();
     tracing::warn!(
-        rare = "service restored",
+        rare = Cue::ServiceRestored.text(),
         %era,
         "the metadata is older than what the storage servers remember, so it was restored; run `stripeline fsck` \
          to link newer files into lost+found"
@@ -195,7 +196,7 @@ pub(crate) async fn take_over(context: &Context, tenure: &Leadership) -> Result<
     };
     if context.directory().is_some_and(is_outdated) {
         tracing::warn!(
-            rare = "outdated voter elected",
+            rare = Cue::OutdatedVoterElected.text(),
             "this voter's copy of the metadata has been superseded, so it does not serve"
         );
         return Err(NotLeader);

@@ -11,6 +11,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use consensus::{Member, VoterId};
+use cue::Cue;
 use futures::future::join_all;
 use parking_lot::Mutex;
 use protocol::meta::{MIN_DOMAINS, Question, Verdict, Voter};
@@ -175,7 +176,7 @@ impl VoterReconciler {
                     if members.iter().any(|it| it.id == id) {
                         tracing::info!(voter = %id, address = node.address, "a voter has moved");
                     } else {
-                        tracing::info!(rare = "new voter", voter = %id, address = node.address, "sending the log to a new voter");
+                        tracing::info!(rare = Cue::NewVoter.text(), voter = %id, address = node.address, "sending the log to a new voter");
                     }
                     self.leader.tenure.admit(id, node.clone()).await?;
                     admitted = true;
@@ -210,7 +211,7 @@ impl VoterReconciler {
             Some(false) => return Some(id),
             member => member.is_some(),
         };
-        tracing::info!(rare = "voter renewed", voter = %id, address = node.address, has_diverged, "replacing an outdated voter");
+        tracing::info!(rare = Cue::VoterRenewed.text(), voter = %id, address = node.address, has_diverged, "replacing an outdated voter");
         let new = self.ask_for_voter(&node, Question::Renew { voter: id.0, has_diverged }).await?;
         (!new.has_a_past).then_some(new.id)
     }
@@ -238,7 +239,7 @@ impl VoterReconciler {
         let ready = holders.iter().all(|member| member.votes || has_caught_up(member));
         if complete && ready && holders.iter().filter(|member| is_fresh(member)).count() * 2 > seats {
             let addresses: Vec<_> = holders.iter().map(|member| &member.node.address).collect();
-            tracing::info!(rare = "voters changed", ?addresses, "changing the voters");
+            tracing::info!(rare = Cue::VotersChanged.text(), ?addresses, "changing the voters");
             self.leader.tenure.appoint(ids).await?;
         }
         Ok(false)
@@ -265,7 +266,7 @@ impl VoterReconciler {
             && self.leader.tenure.syncs_promptly(successor.id).await
         {
             tracing::info!(
-                rare = "lead handed to a metadata node",
+                rare = Cue::LeadHandedToAMetadataNode.text(),
                 address = successor.node.address,
                 "handing the lead to a metadata node"
             );

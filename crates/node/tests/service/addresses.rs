@@ -2,6 +2,7 @@
 
 use client::MetaLink;
 use client::namespace::OpenOptions;
+use cue::Cue;
 use protocol::cluster::GetStatus;
 use protocol::status::Health;
 use tokio::time::{sleep, timeout};
@@ -34,7 +35,7 @@ async fn await_health_with_nothing_rebuilt(site: &Site, link: &MetaLink, changes
 }
 
 fn changes_of_hands(site: &Site) -> u64 {
-    ["replace", "move", "voters changed"].map(|path| site.world.count_rare(path)).iter().sum()
+    [Cue::Replace, Cue::Move, Cue::VotersChanged].map(|path| site.world.count_rare(path)).iter().sum()
 }
 
 #[test]

@@ -1,6 +1,7 @@
 //! Directories that are copied, or put back from copies, and what their anchors show.
 
 use client::namespace::OpenOptions;
+use cue::Cue;
 use simhost::{ANCHORS, Image, Node};
 use tokio::time::sleep;
 
@@ -34,10 +35,10 @@ fn a_second_old_copy_is_noticed_though_it_is_newer_than_the_first() {
         for copy in &days[..2] {
             machine.restore_directory_alone(copy, "/node/records");
             for is_first_start in [true, false] {
-                let before = site.world.count_rare("old copy noticed");
+                let before = site.world.count_rare(Cue::OldCopyNoticed);
                 site.start("s0").await;
                 sleep(seconds(3)).await;
-                assert_eq!(site.world.count_rare("old copy noticed") > before, is_first_start);
+                assert_eq!(site.world.count_rare(Cue::OldCopyNoticed) > before, is_first_start);
             }
         }
     });
@@ -87,12 +88,12 @@ fn the_newer_disks_are_old_once_their_older_copies_have_been_accepted() {
             days.push(Vec::from_iter(machines(site).iter().map(Node::snapshot)));
         }
         for (copies, is_accepted) in days.iter().zip([true, false]) {
-            let before = site.world.count_rare("old copy noticed");
+            let before = site.world.count_rare(Cue::OldCopyNoticed);
             for (machine, copy) in machines(site).iter().zip(copies).skip(1) {
                 machine.restore_directory_alone(copy, "/node/records");
             }
             site.start(servers).await;
-            assert_eq!(site.world.count_rare("old copy noticed") - before, 5, "{is_accepted}");
+            assert_eq!(site.world.count_rare(Cue::OldCopyNoticed) - before, 5, "{is_accepted}");
             if is_accepted {
                 sleep(seconds(20)).await;
                 let all = link.call(protocol::cluster::GetStatus).await.unwrap().servers;

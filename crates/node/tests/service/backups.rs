@@ -2,6 +2,7 @@
 
 use client::MetaLink;
 use client::namespace::XattrMode;
+use cue::Cue;
 use protocol::cluster::GetStatus;
 use simhost::Latency;
 use tokio::time::sleep;
@@ -9,7 +10,7 @@ use tokio::time::sleep;
 use crate::site::{Site, count, make, make_all, scenario, seconds};
 
 pub const NODES: &str = "m0 s0 s1 s2 s3 s4";
-const FULL_COPY: &str = "backup copies the tables";
+const FULL_COPY: Cue = Cue::BackupCopiesTheTables;
 
 /// The name of a server whose backup has every change, once three have one.
 pub async fn await_backup(link: &MetaLink) -> String {
@@ -94,7 +95,7 @@ fn a_slow_copy_of_the_tables_misses_no_change_that_is_made_meanwhile() {
             make(&link, name).await;
             sleep(seconds(1) / 8).await;
         }
-        assert!(site.world.count_rare("backup takes entries among its pages") > 0);
+        assert!(site.world.count_rare(Cue::BackupTakesEntriesAmongItsPages) > 0);
         await_backup(&link).await;
         assert_eq!(recover(site, &keeper, 0).await, 200);
     });

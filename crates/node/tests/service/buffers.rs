@@ -7,6 +7,7 @@ use client::namespace::{
     Changes, Credentials, Lock, LockFamily, LockMode, LockOwner, OpenOptions, ROOT, RenameMode, SetTime,
 };
 use client::{Buffering, Client, Handle, Options};
+use cue::Cue;
 use futures::FutureExt;
 use tokio::time::sleep;
 
@@ -255,7 +256,7 @@ fn writes_that_are_unsent_when_the_lease_lapses_are_reported_lost_and_never_land
         // The client hears of the lapse before its record in flight can fail.
         site.world.mend(&machine, &leader);
         sleep(seconds(30)).await;
-        assert_eq!(site.world.count_rare("buffer lost with its lease"), 1);
+        assert_eq!(site.world.count_rare(Cue::BufferLostWithItsLease), 1);
         servers.iter().for_each(|server| site.world.mend(&machine, server));
 
         for descriptor in [&file, &file, &second] {

@@ -1,6 +1,7 @@
 //! Two processes run on copies of one directory.
 
 use client::{Contact, MetaLink};
+use cue::Cue;
 use protocol::cluster::{FetchGroups, GetStatus, ListGroups};
 use protocol::meta::AddressError;
 use protocol::status::Health;
@@ -92,7 +93,7 @@ fn an_original_that_was_frozen_while_its_copy_started_stops_instead_of_taking_tu
         while link.call(GetStatus).await.unwrap().health != Health::Ok {
             sleep(seconds(1)).await;
         }
-        assert_eq!(site.world.count_rare("registration"), 8);
+        assert_eq!(site.world.count_rare(Cue::Registration), 8);
     });
 }
 

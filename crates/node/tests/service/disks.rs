@@ -2,6 +2,7 @@
 
 use client::namespace::OpenOptions;
 use client::{Client, Handle};
+use cue::Cue;
 use tokio::time::{sleep, timeout};
 
 use crate::site::{scenario, seconds};
@@ -28,7 +29,7 @@ fn a_segment_that_cannot_be_opened_is_not_called_damaged() {
             assert!(!matches!(timeout(seconds(1), file.read(400_000, 20_000)).await, Ok(Ok(_))));
             servers.iter().for_each(|server| server.fail_opens(None));
             assert!(file.read(400_000, 20_000).await.unwrap() == [2; 20_000][..]);
-            assert_eq!(site.world.count_rare("unreadable fragment"), 0);
+            assert_eq!(site.world.count_rare(Cue::UnreadableFragment), 0);
         });
     }
 }

@@ -2,6 +2,7 @@
 
 use std::pin::pin;
 
+use cue::Cue;
 use futures::future::join_all;
 use protocol::cluster::{DrainError, GetStatus, Retire, Retirement};
 use protocol::meta::Counters;
@@ -260,7 +261,7 @@ fn a_metadata_node_is_not_handed_the_lead_while_its_disk_stalls() {
         site.world.node("m0").set_disk_hung(true);
         make(&link, 1).await;
         sleep(seconds(9) / 5).await;
-        assert_eq!(site.world.count_rare("lead handed to a metadata node"), 0);
+        assert_eq!(site.world.count_rare(Cue::LeadHandedToAMetadataNode), 0);
         site.world.node("m0").set_disk_hung(false);
         await_leader(&link, "m0").await;
     });
@@ -315,7 +316,7 @@ fn learners_keep_their_engines_through_an_outage_for_they_may_have_been_made_vot
         make(&link, 100).await;
         // A fifth server brings six seats. Its newcomers catch up, and just miss the entry that seats them.
         site.start("s4").await;
-        site.world.next_rare("voters changed").await;
+        site.world.next_rare(Cue::VotersChanged).await;
         site.power_off("m0 s4");
         sleep(seconds(1)).await;
         site.power_off("s0 s1 s3");

@@ -2,6 +2,7 @@
 
 use client::namespace::{Lock, LockFamily, LockMode, LockOwner, OpenOptions, ROOT, Refusal};
 use client::{Client, Error, Handle};
+use cue::Cue;
 use futures::future::join_all;
 use protocol::FileId;
 use protocol::cluster::GetStatus;
@@ -40,7 +41,7 @@ fn assert_reserve_is_kept(site: &Site, servers: &str, disk_bytes: u64) {
         let free = disk_bytes - site.world.node(name).used();
         assert!(free > engine::Options::tiny().reserve_bytes / 4, "{name} has only {free} bytes left");
     }
-    assert_eq!(site.world.count_rare("store reopened"), 0);
+    assert_eq!(site.world.count_rare(Cue::StoreReopened), 0);
 }
 
 async fn restart_and_empty(site: &mut Site, client: &Client) {
@@ -154,7 +155,7 @@ fn a_narrow_write_fails_on_full_servers_and_waits_for_the_room_of_a_deleted_file
             }
         };
         assert!(matches!(refusal, Error::Full), "{refusal}");
-        assert!(site.world.count_rare("narrow record") > 0);
+        assert!(site.world.count_rare(Cue::NarrowRecord) > 0);
         client.unlink(ROOT, b"big").await.unwrap();
         new.write_all(offset, &[1; 8192]).await.unwrap();
     });
@@ -241,7 +242,7 @@ fn truncates_go_around_one_exhausted_server_unless_another_is_down() {
         full.set_foreign_bytes(DISK_BYTES - full.used() - engine::Options::tiny().reserve_bytes / 2);
 
         let mut batches = files.chunks(16);
-        while site.world.count_rare("exhausted member misses a truncate") < 200 {
+        while site.world.count_rare(Cue::ExhaustedMemberMissesATruncate) < 200 {
             let cuts = batches
                 .next()
                 .expect("the server is never exhausted")
@@ -252,7 +253,7 @@ fn truncates_go_around_one_exhausted_server_unless_another_is_down() {
         site.power_off("s1");
         client.truncate(last.id(), 0).await.unwrap();
         assert_eq!(last.read(0, 3).await.unwrap(), "");
-        assert_eq!(site.world.count_rare("store reopened"), 0);
+        assert_eq!(site.world.count_rare(Cue::StoreReopened), 0);
 
         full.set_foreign_bytes(0);
         site.start("s1").await;
@@ -342,7 +343,7 @@ fn emptying_many_small_files_does_not_eat_the_room_for_deletes() {
             }
         }
         sleep(seconds(60)).await;
-        assert_eq!(site.world.count_rare("store reopened"), 0);
+        assert_eq!(site.world.count_rare(Cue::StoreReopened), 0);
         restart_and_empty(site, &client).await;
     });
 }
@@ -384,12 +385,12 @@ fn shortening_many_small_files_that_have_been_cut_before_stops_no_node() {
         let client = site.client("a").await;
         shorten_small_files(site, &client, true, 1).await;
         sleep(seconds(30)).await;
-        assert_eq!(site.world.count_rare("store reopened"), 0);
+        assert_eq!(site.world.count_rare(Cue::StoreReopened), 0);
         for name in 0..600 {
             client.unlink(ROOT, name.to_string().as_bytes()).await.unwrap();
         }
         sleep(seconds(60)).await;
-        assert_eq!(site.world.count_rare("store reopened"), 0);
+        assert_eq!(site.world.count_rare(Cue::StoreReopened), 0);
     });
 }
 
@@ -399,7 +400,7 @@ fn very_many_small_files_can_be_emptied_on_full_servers() {
         site.cluster(5).await;
         let refused = shorten_small_files(site, &site.client("a").await, false, 0).await;
         assert_eq!(refused, 0);
-        assert_eq!(site.world.count_rare("store reopened"), 0);
+        assert_eq!(site.world.count_rare(Cue::StoreReopened), 0);
     });
 }
 
@@ -439,7 +440,7 @@ fn empty_files_beside(full: &'static str, files: u32) {
             refused += cuts.iter().filter(|cut| cut.is_err()).count();
         }
         sleep(seconds(30)).await;
-        let stops = ["store reopened", "abdication"].map(|event| site.world.count_rare(event));
+        let stops = [Cue::StoreReopened, Cue::Abdication].map(|event| site.world.count_rare(event));
         assert_eq!((refused, stops), (0, [0, 0]));
     });
 }
@@ -494,7 +495,7 @@ fn a_client_that_dies_with_very_many_locks_does_not_eat_the_reserve() {
             sleep(seconds(1)).await;
             check();
         }
-        assert_eq!(site.world.count_rare("store reopened"), 0);
+        assert_eq!(site.world.count_rare(Cue::StoreReopened), 0);
         for some in names.chunks(25) {
             let unlinks = some.iter().map(|name| client.unlink(ROOT, name.as_bytes()));
             join_all(unlinks).await.into_iter().for_each(Result::unwrap);
@@ -541,7 +542,7 @@ fn backups_do_not_take_the_room_for_deletes_on_voters_that_have_none_free() {
         for name in &names {
             client.unlink(ROOT, name.as_bytes()).await.unwrap();
         }
-        assert_eq!(site.world.count_rare("store reopened") + site.world.count_rare("abdication"), 0);
+        assert_eq!(site.world.count_rare(Cue::StoreReopened) + site.world.count_rare(Cue::Abdication), 0);
     });
 }
 
@@ -564,7 +565,7 @@ fn opens_go_on_when_the_servers_are_down_to_half_of_their_reserve_but_write_ther
         }
         let took = site.world.elapsed() - began;
         assert!((seconds(15)..seconds(60)).contains(&took), "{took:?}");
-        assert_eq!(site.world.count_rare("store reopened"), 0);
+        assert_eq!(site.world.count_rare(Cue::StoreReopened), 0);
         client.unlink(ROOT, b"f").await.unwrap();
     });
 }

@@ -10,6 +10,7 @@ use client::namespace::{
     RenameMode,
 };
 use client::{Buffering, Client, Handle, Options};
+use cue::Cue;
 use futures::future::{BoxFuture, join};
 use protocol::guest::Right;
 use tokio::time::{sleep, timeout};
@@ -241,7 +242,7 @@ fn a_file_that_is_opened_while_the_lease_lapses_gets_no_late_write() {
             });
             assert!(timeout(seconds(1) / 100, &mut late).await.is_err());
             let meanwhile = async {
-                site.world.next_rare("lease lapsed").await;
+                site.world.next_rare(Cue::LeaseLapsed).await;
                 let servers = ["s0", "s1", "s2", "s3", "s4"].map(|name| site.world.node(name));
                 servers.iter().for_each(|server| server.set_link_latency(Some(SLOW)));
                 site.world.mend(&machine, &leader);

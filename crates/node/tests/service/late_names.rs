@@ -4,6 +4,7 @@ use client::namespace::{
     Changes, Cookie, OpenOptions, Permissions, ROOT, RenameMode, SetAttributes, SetTime, XattrMode,
 };
 use client::{Client, Result};
+use cue::Cue;
 use futures::future::try_join_all;
 use protocol::{FileId, Timestamp};
 use simhost::Latency;
@@ -32,8 +33,6 @@ const CASES: &[(&str, &str)] = &[
     ("xattr f 1", "xattr f 2"),
 ];
 
-const LOOKED_UP: &str = "names looked up";
-
 /// Runs a script in a directory.
 pub async fn act(client: &Client, top: &str, script: &str) -> Result<()> {
     for call in script.split("; ") {
@@ -43,7 +42,7 @@ pub async fn act(client: &Client, top: &str, script: &str) -> Result<()> {
         let (id, number) = (client.resolve(&path).await, words[2].parse::<u16>().ok());
         let set = async |changes| client.set_attributes(id.clone()?, changes).await.map(drop);
         let mut changes = Changes::default();
-        tracing::debug!(rare = LOOKED_UP);
+        tracing::debug!(rare = Cue::NamesLookedUp.text());
         sleep(seconds(1) / 100).await;
         match words[0] {
             "create" => {
@@ -96,7 +95,7 @@ async fn lands_late(
 ) -> bool {
     let (machine, daemons) = (site.world.node("a"), crate::requeues::daemons(site));
     let hold_up = async {
-        site.world.next_rare(LOOKED_UP).await;
+        site.world.next_rare(Cue::NamesLookedUp).await;
         daemons.iter().for_each(|daemon| site.world.cut(&machine, daemon));
     };
     machine.set_link_latency(Some(Latency { usual: 50, slow_share: 0.0, slow: 0 }));

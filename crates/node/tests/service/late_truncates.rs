@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
 use client::namespace::{OpenOptions, ROOT};
 use client::{Client, Handle, Liveness};
+use cue::Cue;
 use futures::FutureExt;
 use futures::future::{join, try_join_all};
 use layout::Code;
@@ -62,7 +63,7 @@ impl Scene {
     /// The caller dies with its request to commit held up on the way to the leader.
     pub async fn kill_with_request_held_up(&self, site: &Site, way: usize) {
         let hold_up = async {
-            site.world.next_rare("bar complete").await;
+            site.world.next_rare(Cue::BarComplete).await;
             site.world.cut(&self.machine, &self.leader);
         };
         assert!(join(hold_up, timeout(seconds(1) / 2, self.empty(way))).await.1.is_err());
@@ -169,7 +170,7 @@ fn a_bar_outlasts_a_power_cut_and_is_lifted_though_its_caller_and_its_leader_are
         site.power_off("a m0 s0 s1 s2 s3 s4");
         site.start("s0 s1 s2 s3 s4").await;
         timeout(seconds(30), scene.next.write(0, b"new")).await.expect("it stayed barred").unwrap();
-        assert_ne!(site.world.count_rare("bar lifted unused"), 0);
+        assert_ne!(site.world.count_rare(Cue::BarLiftedUnused), 0);
         assert_eq!(scene.contents().await.len(), OLD.len());
     });
 }
@@ -207,7 +208,7 @@ fn hundreds_of_ranks_truncate_one_file_at_once() {
         }
         let (ranks, began) = (|| clients.iter().cycle().take(512), Instant::now());
         try_join_all(ranks().map(|client| client.open_truncated(id).boxed_local())).await.unwrap();
-        let (took, bars) = (began.elapsed(), site.world.count_rare("bar complete"));
+        let (took, bars) = (began.elapsed(), site.world.count_rare(Cue::BarComplete));
         println!("O_TRUNC: {took:?}, {bars} bars");
         assert!(took < seconds(2) && bars < 10, "{bars} bars in {took:?}");
         assert_eq!(scene.contents().await, b"");
@@ -229,7 +230,7 @@ fn a_crowd_of_dead_truncaters_holds_up_writes_only_briefly() {
             timeout(seconds(6), scene.next.write(0, b"new")).await.expect("it stayed barred").unwrap();
             sleep(seconds(1) / 2).await;
         }
-        assert!(site.world.count_rare("bar lifted unused") <= 2);
+        assert!(site.world.count_rare(Cue::BarLiftedUnused) <= 2);
     });
 }
 
@@ -239,7 +240,7 @@ fn a_client_that_is_slower_than_a_bar_stands_still_truncates() {
         let scene = Scene::set(site).await;
         let hold_up_each_request = async {
             loop {
-                site.world.next_rare("bar complete").await;
+                site.world.next_rare(Cue::BarComplete).await;
                 site.world.cut(&scene.machine, &scene.leader);
                 sleep(seconds(3)).await;
                 site.world.mend(&scene.machine, &scene.leader);
@@ -250,7 +251,7 @@ fn a_client_that_is_slower_than_a_bar_stands_still_truncates() {
             () = hold_up_each_request => {}
             outcome = scene.empty(0) => outcome.unwrap(),
         }
-        assert_eq!(site.world.count_rare("truncate missed its bar"), 1);
+        assert_eq!(site.world.count_rare(Cue::TruncateMissedItsBar), 1);
         assert_eq!(scene.contents().await, b"");
     });
 }
@@ -266,7 +267,7 @@ fn truncates_to_several_lengths_all_succeed_on_a_slow_network() {
         let clients = [&scene.client, &third, &fourth];
         let truncates = (1..).zip(clients).map(|(size, client)| client.truncate(file, size));
         timeout(seconds(120), try_join_all(truncates)).await.expect("they starve one another").unwrap();
-        assert_eq!(site.world.count_rare("bar complete"), 3, "a bar was wasted");
+        assert_eq!(site.world.count_rare(Cue::BarComplete), 3, "a bar was wasted");
     });
 }
 
@@ -304,7 +305,7 @@ async fn append_across_a_compaction(
             if held_up == HeldUp::SlowRecord {
                 scene.machine.set_link_latency(Some(Latency { usual: 200, ..Latency::QUICK }));
             }
-            site.world.next_rare("record sent after its intent").await;
+            site.world.next_rare(Cue::RecordSentAfterItsIntent).await;
             servers.iter().for_each(|server| site.world.cut(&scene.machine, server));
             scene.machine.set_link_latency(None);
         }
@@ -313,7 +314,7 @@ async fn append_across_a_compaction(
         for offset in 0..500 {
             scene.next.write(offset, b"n").await.unwrap();
         }
-        _ = timeout(seconds(120), site.world.next_rare("compaction")).await;
+        _ = timeout(seconds(120), site.world.next_rare(Cue::Compaction)).await;
         if held_up == HeldUp::LostRecord {
             scene.machine.reset_connections(1.0);
         }
@@ -329,7 +330,7 @@ fn an_append_that_is_held_up_while_its_file_is_emptied_refilled_and_compacted_su
             let scene = Scene::set(site).await;
             let offset = append_across_a_compaction(site, &scene, 0, held_up).await.unwrap();
             assert_eq!(offset, OLD.len() as u64 + 5);
-            assert!(site.world.count_rare("compaction") > 0);
+            assert!(site.world.count_rare(Cue::Compaction) > 0);
             assert_eq!(scene.contents().await, [b'n'; 500]);
         });
     }
@@ -342,7 +343,7 @@ fn a_compaction_waits_for_an_append_that_is_held_up_while_its_file_is_lengthened
             let scene = Scene::set(site).await;
             let offset = append_across_a_compaction(site, &scene, size, held_up).await.unwrap();
             assert_eq!(offset, OLD.len() as u64 + 5);
-            site.world.next_rare("compaction").await;
+            site.world.next_rare(Cue::Compaction).await;
             let bytes = scene.contents().await;
             assert!(bytes[..500] == [b'n'; 500] && bytes[500..].iter().all(|&byte| byte == 0), "{bytes:?}");
         });

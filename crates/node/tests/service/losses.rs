@@ -5,6 +5,7 @@ use client::namespace::{
     RenameMode,
 };
 use client::{Buffering, Client, Handle, Options};
+use cue::Cue;
 use protocol::Seats;
 use protocol::cluster::NewEpoch;
 use protocol::guest::Right;
@@ -455,7 +456,7 @@ async fn overwrite_wastefully(site: &Site, range: std::ops::Range<u64>) {
         other.write(offset, b"x").await.unwrap();
     }
     // It may have come already, and left too little for another.
-    while site.world.count_rare("compaction") == 0 {
+    while site.world.count_rare(Cue::Compaction) == 0 {
         sleep(seconds(1)).await;
     }
     sleep(seconds(30)).await;

@@ -2,6 +2,7 @@
 
 use client::namespace::{LEASE_TIME, Lock, LockFamily, LockMode, LockOwner, OpenOptions, ROOT};
 use client::{Client, Handle, MetaLink};
+use cue::Cue;
 use protocol::cluster::{GetStatus, Maintain};
 use protocol::status::{Health, ServerState, ServerStatus};
 use tokio::time::{sleep, timeout};
@@ -176,7 +177,7 @@ fn clients_that_reach_neither_the_leader_nor_most_servers_keep_their_leases() {
             sever(site, name, &[names(0..14), vec!["m0".into()]].concat());
         }
         sleep(LEASE_TIME * 3).await;
-        assert_eq!(site.world.count_rare("lease lapsed"), 0);
+        assert_eq!(site.world.count_rare(Cue::LeaseLapsed), 0);
     });
 }
 

@@ -4,6 +4,7 @@ use std::pin::pin;
 
 use client::namespace::{Changes, OpenOptions, Permissions, ROOT, Refusal, SetTime, Time};
 use client::{Client, Error, Handle, MetaError};
+use cue::Cue;
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use protocol::FileId;
@@ -219,7 +220,7 @@ fn a_committed_truncate_that_failed_at_the_deadline_takes_effect_before_a_later_
         let truncate =
             timeout(client::Options::default().deadline + seconds(10), client.truncate(handle.id(), 3));
         let (outcome, ()) = tokio::join!(truncate, async {
-            site.world.next_rare("bar complete").await;
+            site.world.next_rare(Cue::BarComplete).await;
             site.power_off(&down);
         });
         assert!(outcome.unwrap().is_err());
@@ -243,7 +244,7 @@ async fn unaware_of_its_lapse(site: &mut Site) -> Client {
     sleep(seconds(5)).await;
     site.world.node("a").pause();
     site.start(everyone).await;
-    site.world.next_rare("lease lapsed").await;
+    site.world.next_rare(Cue::LeaseLapsed).await;
     sleep(seconds(30)).await;
     site.world.node("a").resume();
     sleeper
@@ -263,7 +264,7 @@ fn an_open_that_hears_of_a_lapse_does_not_wait_for_the_renewal_to_hear_of_it() {
 fn an_open_that_can_get_no_new_lease_blames_the_service_and_not_the_old_lease() {
     scenario(async |site| {
         let sleeper = unaware_of_its_lapse(site).await;
-        site.world.next_rare("client outlived its lease").await;
+        site.world.next_rare(Cue::ClientOutlivedItsLease).await;
         site.power_off("m0 s0 s1 s2 s3 s4");
         let open = sleeper.create(ROOT, b"f", Permissions::default(), OpenOptions::default()).await;
         assert!(matches!(open, Err(Error::Meta(MetaError::Unreachable(_)))));

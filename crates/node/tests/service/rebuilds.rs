@@ -4,6 +4,7 @@ use std::cell::Cell;
 
 use client::Client;
 use client::namespace::OpenOptions;
+use cue::Cue;
 use futures::future::join_all;
 use protocol::cluster::GetStatus;
 use simhost::Latency;
@@ -49,7 +50,7 @@ fn a_rebuild_stops_short_of_the_last_room_though_there_was_enough_when_it_began(
     scenario(async |site| {
         let client = loaded(site).await;
         site.power_off("s5");
-        site.world.next_rare("replace").await;
+        site.world.next_rare(Cue::Replace).await;
         shrink_disks(site, &client).await;
         let fullest = fullest_in_the_end(&client).await;
         assert!((94..=96).contains(&fullest), "a disk is {fullest}% full");
@@ -140,8 +141,8 @@ fn a_decoder_refuses_the_runs_that_it_cannot_begin_in_time_and_they_are_healed_l
         };
         site.world.set_latency(Latency { usual: 600, ..Latency::QUICK });
         timeout(seconds(120), join_all((0..40).map(read_on))).await.unwrap_err();
-        assert_eq!(site.world.count_rare("decode timed out"), 0);
-        refused.set(refused.get() + site.world.count_rare("no time to decode"));
+        assert_eq!(site.world.count_rare(Cue::DecodeTimedOut), 0);
+        refused.set(refused.get() + site.world.count_rare(Cue::NoTimeToDecode));
 
         site.world.set_latency(Latency::QUICK);
         site.world.mend(&wiped, &unreached);

@@ -4,6 +4,7 @@ use std::pin::pin;
 
 use client::namespace::{Access, Changes, LEASE_TIME, OpenOptions};
 use client::{Client, Error, Handle};
+use cue::Cue;
 use futures::future::{join, join_all};
 use protocol::cluster::{FetchGroups, GetStatus, Retire, Retirement};
 use protocol::guest::Right;
@@ -90,7 +91,7 @@ fn a_paused_job_carries_on_if_others_have_only_read_its_file() {
         // It is a live writer again, so this fences nothing.
         open(&reader, false).await;
         old.write(0, b"after").await.unwrap();
-        assert_eq!(site.world.count_rare("writers fenced"), 0);
+        assert_eq!(site.world.count_rare(Cue::WritersFenced), 0);
     });
 }
 
@@ -215,7 +216,7 @@ fn all_ranks_of_a_successor_share_one_fence_and_wait_for_it_across_a_change_of_l
 
 #[test]
 fn a_write_that_was_under_way_never_lands_over_the_successors() {
-    for round in ["fragments sent to be staged", "record sent after its intent"] {
+    for round in [Cue::FragmentsSentToBeStaged, Cue::RecordSentAfterItsIntent] {
         scenario(async |site| {
             let (_client, old) = old_job(site).await;
             let (machine, next) = (site.world.node("old"), site.client("next").await);

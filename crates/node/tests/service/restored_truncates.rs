@@ -4,6 +4,7 @@ use std::pin::pin;
 
 use client::namespace::Refusal;
 use client::{Error, Handle};
+use cue::Cue;
 use futures::future::join;
 use simhost::Image;
 use tokio::time::{sleep, timeout};
@@ -43,7 +44,7 @@ fn a_truncate_that_a_restore_forgot_is_not_acknowledged() {
         let copies = copy_voters(site);
         let mut truncate = pin!(scene.empty(0));
         let stop_before_the_cut = async {
-            site.world.next_rare("bar complete").await;
+            site.world.next_rare(Cue::BarComplete).await;
             site.power_off("s0 s1");
         };
         assert!(join(stop_before_the_cut, timeout(seconds(3), &mut truncate)).await.1.is_err());
@@ -102,7 +103,7 @@ fn a_cut_that_a_restore_forgot_erases_no_later_write() {
                 let scene = Scene::set(site).await;
                 let mut copies = copy_voters(site);
                 let disaster = async {
-                    site.world.next_rare("bar complete").await;
+                    site.world.next_rare(Cue::BarComplete).await;
                     if copies_the_bar {
                         copies = copy_voters(site);
                     }

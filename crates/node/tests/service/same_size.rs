@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use client::namespace::{Changes, Credentials};
 use client::{Client, Error, Handle, Movers, without_offers};
+use cue::Cue;
 use futures::future::{join, join_all};
 use protocol::Epoch;
 use protocol::cluster::{FetchGroups, Retire, Retirement};
@@ -99,10 +100,10 @@ fn a_dead_writers_offer_that_arrives_after_the_call_does_not_land() {
         let scene = Scene::with_code(site, 3, 2).await;
         let (blind, servers) = (Blind::open(site, &scene).await, SERVERS.map(|name| site.world.node(name)));
         scene.dying.write(0, OLD).await.unwrap();
-        let offers = site.world.count_rare("record offered");
+        let offers = site.world.count_rare(Cue::RecordOffered);
         servers.iter().for_each(|server| site.world.cut(&scene.machine, server));
         assert!(timeout(seconds(1) / 2, scene.dying.write(END, b"DEAD")).await.is_err());
-        assert_eq!(site.world.count_rare("record offered"), offers + 1);
+        assert_eq!(site.world.count_rare(Cue::RecordOffered), offers + 1);
         blind.truncate(END, blind.announce().await).await.unwrap();
         servers.iter().for_each(|server| site.world.mend(&scene.machine, server));
         sleep(seconds(60)).await;
@@ -277,7 +278,7 @@ fn a_dead_write_that_only_an_unheard_member_knows_does_not_land_after_the_call()
         sleep(seconds(1)).await;
         scene.machine.reset_connections(1.0);
         SERVERS.iter().for_each(|server| site.world.mend(&scene.machine, &site.world.node(server)));
-        while site.world.count_rare("freed an abandoned staged fragment") < 2 {
+        while site.world.count_rare(Cue::FreedAnAbandonedStagedFragment) < 2 {
             sleep(seconds(1)).await;
             let wanted = FetchGroups(vec![scene.dying.layout().first_group()]);
             let group = link.call(wanted).await.unwrap().remove(0);
@@ -381,7 +382,7 @@ fn many_calls_at_once_succeed_and_take_no_fence_without_a_dead_write() {
                 blind.file.write(nth as u64 * 17_000, b"slab").await.unwrap();
             };
             join_all((0..512).map(rank)).await;
-            assert_eq!(site.world.count_rare("groups fenced for a lock") > 0, has_dead_write);
+            assert_eq!(site.world.count_rare(Cue::GroupsFencedForALock) > 0, has_dead_write);
             assert_eq!(mounts[0].size().await, size);
         });
     }

@@ -2,6 +2,7 @@
 
 use client::namespace::{Access, JobRun, LEASE_TIME, Place, Process, ROOT, Recode, Refusal, RenameMode};
 use client::{Client, Error, Result};
+use cue::Cue;
 use futures::FutureExt;
 use futures::future::try_join_all;
 use protocol::guest::Right;
@@ -178,7 +179,7 @@ fn the_ranks_of_one_slurm_step_neither_wait_for_a_paused_one_nor_fence_it() {
         let file = paused.scope(paused.client.open_path("run/ckpt")).await.unwrap();
         let others = async {
             rank.act("save ckpt; save own").await.unwrap();
-            assert_eq!(site.world.count_rare("lease lapsed"), 0);
+            assert_eq!(site.world.count_rare(Cue::LeaseLapsed), 0);
             sleep(LEASE_TIME * 2).await;
             rank.act("save ckpt").await.unwrap();
         };

@@ -6,6 +6,7 @@ use client::namespace::{
     Changes, LEASE_TIME, Lock, LockFamily, LockMode, LockOwner, OpenOptions, ROOT, Striping,
 };
 use client::{Client, Handle, Stripes};
+use cue::Cue;
 use futures::future::{join, try_join_all};
 use layout::Code;
 use protocol::Group;
@@ -49,7 +50,7 @@ fn the_next_holder_waits_for_the_cut(lose: impl AsyncFn(&mut Site, &Handle)) {
         holder.lock(everything()).await.unwrap();
         holder.write(0, b"long and stale").await.unwrap();
         let stop_before_the_cut = async {
-            site.world.next_rare("bar complete").await;
+            site.world.next_rare(Cue::BarComplete).await;
             site.power_off("s0 s1");
         };
         let truncate = timeout(seconds(5), holder.set_attributes(emptying()));
@@ -97,7 +98,7 @@ fn a_lock_does_not_overtake_a_killed_holders_truncate_that_is_not_yet_committed(
             site.world.node(name).set_disk_latency(Latency { usual: 300, slow_share: 0.0, slow: 0 });
         }
         let kill_in_the_commit = async {
-            site.world.next_rare("bar complete").await;
+            site.world.next_rare(Cue::BarComplete).await;
             sleep(seconds(1) / 50).await;
         };
         tokio::select! {

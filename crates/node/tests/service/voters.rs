@@ -1,6 +1,7 @@
 //! Voters that come back from a power cut, or with a history that a restore has undone.
 
 use client::{GiveUpError, MetaLink, VoterState};
+use cue::Cue;
 use protocol::cluster::{GetStatus, Retire, Retirement};
 use protocol::namespace::{Cookie, List, MAX_PAGE, ROOT};
 use protocol::status::Health;
@@ -106,7 +107,7 @@ fn twelve_servers_outlive_that_power_cut_in_the_middle_of_a_change_of_voters() {
                 }
             };
             sleep(seconds(5)).await;
-            tokio::join!(biased; site.world.next_rare("voters changed"), unseat);
+            tokio::join!(biased; site.world.next_rare(Cue::VotersChanged), unseat);
             sleep(site.world.dice().millis(0..=20)).await;
             site.power_off(&all.join(" "));
             site.start(&without(&all, &["m0", &seated[1]]).join(" ")).await;

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use client::namespace::{Changes, LEASE_TIME, OpenOptions};
 use client::{Client, Handle};
+use cue::Cue;
 use futures::future::{BoxFuture, join, join_all, join3, pending, select};
 use protocol::watch::{DROP_TIME_MAX, Kind::ToldAfterwards};
 use tokio::time::{sleep, timeout};
@@ -58,7 +59,7 @@ fn a_merge_that_outlives_its_lease_undoes_no_later_write() {
         let (mapper, servers) =
             (site.world.node("mapper"), (0..5).map(|nth| site.world.node(&format!("s{nth}"))));
         let meanwhile = async {
-            site.world.next_rare("fragments sent to be staged").await;
+            site.world.next_rare(Cue::FragmentsSentToBeStaged).await;
             servers.clone().for_each(|server| site.world.cut(&mapper, &server));
             site.world.cut(&mapper, &site.world.node("m0"));
             sleep(LEASE_TIME * 2).await;
@@ -84,7 +85,7 @@ async fn records_beside_a_writer(site: &mut Site, offset: u64) -> u64 {
     writer.write(8191, &[0]).await.unwrap();
     let twin = file.read(offset, 4096).await.unwrap();
     let page = Vec::from_iter((0..4096).map(|at| if at % 8 == 7 { 1 } else { twin[at] }));
-    let staged = || site.world.count_rare("fragments sent to be staged");
+    let staged = || site.world.count_rare(Cue::FragmentsSentToBeStaged);
     let before = staged();
     file.write_back(offset, &page, Some(&twin)).await.unwrap();
     let records = staged() - before;
@@ -112,9 +113,9 @@ fn known_bug_us1_so_they_do_with_a_server_down() {
         writer.write(0, &[0xff; 4096]).await.unwrap();
         for server in (0..5).map(|nth| format!("s{nth}")) {
             site.power_off(&server);
-            let before = site.world.count_rare("fragments sent to be staged");
+            let before = site.world.count_rare(Cue::FragmentsSentToBeStaged);
             scatter(&file, 0, 0xff, 0).await;
-            let records = site.world.count_rare("fragments sent to be staged") - before;
+            let records = site.world.count_rare(Cue::FragmentsSentToBeStaged) - before;
             assert!(records < 10, "US1: each run of changed bytes took a record");
             site.start(&server).await;
         }
@@ -182,7 +183,7 @@ fn three_nodes_keep_storing_to_their_own_bytes_of_one_page() {
             let expected = (0..4096).map(|at| if at % 16 < 3 { round } else { 0xff });
             assert!(files[0].read(0, 4096).await.unwrap() == Vec::from_iter(expected), "round {round}");
             if round == 5 {
-                assert!(site.world.count_rare("fragments sent to be staged") < 256);
+                assert!(site.world.count_rare(Cue::FragmentsSentToBeStaged) < 256);
             }
         }
     });
@@ -203,7 +204,7 @@ fn the_zeros_between_stores_to_a_hole_hide_no_other_nodes_stores() {
             resize(offset + 200).await.unwrap();
             let first = async {
                 if round % 2 == 0 {
-                    site.world.next_rare("fragments sent to be staged").await;
+                    site.world.next_rare(Cue::FragmentsSentToBeStaged).await;
                     servers().for_each(|server| site.world.cut(&site.world.node("other"), &server));
                     resize(offset + 150).await.unwrap();
                 } else {
@@ -225,7 +226,7 @@ fn nor_do_they_hide_an_append_that_is_held_up_while_the_file_is_lengthened() {
         let (appender, node) = (open(&other).await, site.world.node("other"));
         let servers = || (0..5).map(|nth| site.world.node(&format!("s{nth}")));
         let meanwhile = async {
-            site.world.next_rare("fragments sent to be staged").await;
+            site.world.next_rare(Cue::FragmentsSentToBeStaged).await;
             servers().for_each(|server| site.world.cut(&node, &server));
             mapper
                 .set_attributes(file.id(), Changes { size: Some(500), ..Changes::default() })

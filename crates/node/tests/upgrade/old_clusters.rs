@@ -4,6 +4,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use client::Client;
+use cue::Cue;
 use engine::upgrade::Upgrade;
 use engine::{Engine, PREVIOUS_DISK_VERSION};
 use host::Host;
@@ -34,14 +35,14 @@ fn serves_everything(name: &str) {
         // The killed mount had this one open, and its lease has yet to lapse.
         assert_takes_writes(&client, "/unfinished").await;
         await_health(&client).await;
-        assert!(old.world.count_rare("migrated") > old.hosts.len() as u64);
+        assert!(old.world.count_rare(Cue::Migrated) > old.hosts.len() as u64);
         for damage in [
-            "index rebuilt",
-            "log salvaged",
-            "records refused",
-            "damaged voter set aside",
-            "disk below its floor",
-            "old copy noticed",
+            Cue::IndexRebuilt,
+            Cue::LogSalvaged,
+            Cue::RecordsRefused,
+            Cue::DamagedVoterSetAside,
+            Cue::DiskBelowItsFloor,
+            Cue::OldCopyNoticed,
         ] {
             assert_eq!(old.world.count_rare(damage), 0, "{damage}");
         }
@@ -140,7 +141,7 @@ fn every_node_may_lose_power_at_any_step_of_its_migration() {
     scenario("1+2-killed", async |old| {
         let images = Vec::from_iter(old.hosts.iter().map(|host| old.world.node(host).snapshot()));
         for changes in 0.. {
-            let migrated = old.world.count_rare("migrated");
+            let migrated = old.world.count_rare(Cue::Migrated);
             for (name, image) in old.hosts.iter().zip(&images) {
                 let node = old.world.node(name);
                 node.restore(image.clone());
@@ -151,7 +152,7 @@ fn every_node_may_lose_power_at_any_step_of_its_migration() {
                 sleep(Duration::from_millis(200)).await;
                 node.power_off();
             }
-            let were_all_done = old.world.count_rare("migrated") - migrated == 8;
+            let were_all_done = old.world.count_rare(Cue::Migrated) - migrated == 8;
             old.start(&old.hosts).await;
             let client = old.client("client").await;
             for path in ["cut", "small/4097"] {

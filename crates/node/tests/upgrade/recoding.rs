@@ -6,6 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use client::{Client, Error};
+use cue::Cue;
 use layout::Code;
 use protocol::FileId;
 use protocol::cluster::{AddCode, CodeError, GetStatus, RemoveCode, SetCode};
@@ -94,7 +95,7 @@ fn a_cluster_of_four_leaves_three_copies_for_good() {
         old.start(&old.hosts).await;
         await_health(&client).await;
         assert_eq!(client.meta().call(GetStatus).await.unwrap().groups_by_code, [(code(2, 2), 4)]);
-        assert_eq!(old.world.count_rare("service reminded"), 0);
+        assert_eq!(old.world.count_rare(Cue::ServiceReminded), 0);
 
         client.meta().call(AddCode(code(1, 2))).await.unwrap().unwrap();
         client.set_default_striping(small, three_copies).await.unwrap();

@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
+use cue::Cue;
 use data::Contact;
 use futures::StreamExt;
 use futures::future::BoxFuture;
@@ -153,7 +154,7 @@ impl Server {
             lease.wanted_until = wanted;
             lease.registration
         };
-        tracing::debug!(rare = "reader asks for proof of a serving lease");
+        tracing::debug!(rare = Cue::ReaderAsksForProofOfAServingLease.text());
         self.lease_wanted.notify_one();
         let renewal = async {
             while self.serving.lock().until < wanted {
@@ -182,7 +183,7 @@ impl Server {
         if !self.seats.lock().is_registered() {
             return Err(Refusal::NotReady);
         }
-        tracing::debug!(rare = "request waits for a serving lease");
+        tracing::debug!(rare = Cue::RequestWaitsForAServingLease.text());
         let mut renewals = self.lease_renewed.subscribe();
         // The timers stood still if the machine was suspended, so the worker may not know that the lease has ended.
         self.lease_wanted.notify_one();
@@ -257,7 +258,7 @@ async fn ask_peers(server: &Server, list: &PeerList, contacts: &mut BTreeMap<Ser
         _ if lease.registration != registration => return false,
         Some(later) => lease.adopt(later),
         None => {
-            tracing::debug!(rare = "serving lease from peers");
+            tracing::debug!(rare = Cue::ServingLeaseFromPeers.text());
             lease.until = lease.until.max(asked + TERM);
             server.lease_renewed.send_replace(());
         }

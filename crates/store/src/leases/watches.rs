@@ -6,6 +6,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
+use cue::Cue;
 use futures::future::join_all;
 use parking_lot::Mutex;
 use protocol::quorum::MemberState;
@@ -128,7 +129,7 @@ impl Watches {
             && changing.any(|(_, changed)| changed.start < range.end && range.start < changed.end)
             && !sabotaged(Sabotage::LeaseDespiteWriter)
         {
-            tracing::debug!(rare = "read lease denied", file = %lookup.file);
+            tracing::debug!(rare = Cue::ReadLeaseDenied.text(), file = %lookup.file);
             return Err(Refusal::NoLease);
         }
         let known = self.watch(wanted, lookup.at, lookup.file)?.range.get_or_insert(range.clone());
@@ -328,7 +329,7 @@ impl Server {
     pub(crate) async fn finish_recall(&self, recall: Option<Recall>) -> Option<Recall> {
         let mut recall = recall?;
         if let Some((told, expiry)) = recall.awaited.take() {
-            tracing::debug!(rare = "read lease recalled", file = %recall.key.0);
+            tracing::debug!(rare = Cue::ReadLeaseRecalled.text(), file = %recall.key.0);
             let _has_run_out = timeout_at(expiry, self.await_watchers(told)).await;
         }
         Some(recall)

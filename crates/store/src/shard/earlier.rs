@@ -5,6 +5,7 @@
 //! the new shard, its fragment moves over in the index alone. Its bytes stay where they are, and it is never queued for healing.
 
 use bytes::Bytes;
+use cue::Cue;
 use engine::{Blob, Tables};
 use protocol::{Epoch, Header, Seat};
 
@@ -55,7 +56,7 @@ impl Shard<'_, '_> {
         let empty = Some(self.tables.append_blob(Bytes::new())?);
         let emptied = Entry { fragment: kept.fragment.and(empty), damaged: kept.damaged.and(empty), ..kept };
         Shard::new(self.tables, shard_id, self.epoch, self.tuning).replace(Some(&emptied), None)?;
-        tracing::debug!(rare = "kept a fragment", header = ?taken.header);
+        tracing::debug!(rare = Cue::KeptAFragment.text(), header = ?taken.header);
         Ok(taken)
     }
 }

@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use cue::Cue;
 use engine::Tables;
 use layout::Width;
 use protocol::size::{Outline, Reach};
@@ -237,7 +238,7 @@ impl Shard<'_, '_> {
             Some((_, logged)) => self.unlog(logged),
             None => {}
         }
-        tracing::debug!(rare = "floor set", %file, chunk, ?version);
+        tracing::debug!(rare = Cue::FloorSet.text(), %file, chunk, ?version);
         summary.floor = Some((version, self.log_fact(file, FileEvent::Floor { chunk, version })?));
         self.tables.put(CHUNKS, &key, &summary);
         Ok(())

@@ -5,6 +5,7 @@
 //! must outlive that. No request can, because every total goes by the stored entry and not by the header that a peer
 //! sent. The simulator fails any run in which an invariant breaks.
 
+use cue::Cue;
 use protocol::{Sabotage, sabotaged};
 
 use super::{Entry, Result, Shard};
@@ -19,7 +20,7 @@ impl Shard<'_, '_> {
         if let Err(error) = self.tables.check() {
             return error;
         }
-        tracing::error!(rare = "broken invariant", group = %self.shard_id.group, invariant, "the records contradict themselves");
+        tracing::error!(rare = Cue::BrokenInvariant.text(), group = %self.shard_id.group, invariant, "the records contradict themselves");
         self.tables.stop(engine::Error::Corrupt(format!("it no longer holds that {invariant}")))
     }
 

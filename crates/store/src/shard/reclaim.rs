@@ -9,6 +9,7 @@
 use std::collections::BinaryHeap;
 use std::ops::Bound;
 
+use cue::Cue;
 use engine::Tables;
 use layout::{Code, MAX_CHUNK};
 use protocol::{Epoch, FileId, Version};
@@ -117,7 +118,7 @@ impl Reclamation {
             if let Some((class, _)) = class.filter(|&(_, code)| !self.uncovered.meets(&(start..end), code)) {
                 let entry =
                     shard.tables.get(RECORDS, &RecordKey { chunk: self.chunk, class, start, version })?;
-                tracing::debug!(rare = "reclaimed in the background", ?version);
+                tracing::debug!(rare = Cue::ReclaimedInTheBackground.text(), ?version);
                 shard.replace(entry.as_ref(), None)?;
             } else if covers {
                 self.uncovered.take(&(start..end), class.map(|(_, code)| code));

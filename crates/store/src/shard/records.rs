@@ -15,6 +15,7 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 
 use bytes::Bytes;
+use cue::Cue;
 use engine::Blob;
 use layout::MAX_CHUNK;
 use protocol::quorum::stages_compactions;
@@ -202,14 +203,14 @@ impl Shard<'_, '_> {
             return self.keep(header, self.entry(header)?, fragment, Arrival::Supplied);
         }
         if around.compactions(header).next().is_some() {
-            tracing::debug!(rare = "fill refused under a compaction", ?header);
+            tracing::debug!(rare = Cue::FillRefusedUnderACompaction.text(), ?header);
             return Ok(());
         }
         if around.covered {
             return Ok(());
         }
         if header.version < around.floor {
-            tracing::debug!(rare = "filled in under a floor", ?header);
+            tracing::debug!(rare = Cue::FilledInUnderAFloor.text(), ?header);
             let version = Version { counter: around.floor.counter.saturating_add(1), ..around.floor };
             self.note(header.file, FileEvent::Floor { chunk: header.chunk(), version })?;
         }
@@ -282,7 +283,7 @@ impl Shard<'_, '_> {
             return self.restore(header, fragment).map(drop);
         }
         let Some(known) = self.entry(header)?.filter(Entry::may_be_with_former) else { return Ok(()) };
-        tracing::debug!(rare = "entrusted with a fragment", ?header);
+        tracing::debug!(rare = Cue::EntrustedWithAFragment.text(), ?header);
         let entry = known.with_fragment(self.tables.append_blob(fragment)?);
         self.replace(Some(&known), Some(&Entry { lack: MissingReason::Entrusted, ..entry }))
     }
@@ -324,7 +325,7 @@ impl Shard<'_, '_> {
             && (blank || !self.is_cleared(header)?)
             && !self.is_moot(header)?
         {
-            tracing::debug!(rare = "inherited a header", ?header, blank);
+            tracing::debug!(rare = Cue::InheritedAHeader.text(), ?header, blank);
             self.replace(
                 known.as_ref(),
                 Some(&Entry { lack, ..known.clone().unwrap_or_else(|| bare(header)) }),
@@ -429,7 +430,7 @@ impl Shard<'_, '_> {
     }
 
     fn drop_covered(&mut self, entry: &Entry) -> Result<()> {
-        tracing::debug!(rare = "reclaimed a record", header = ?entry.header);
+        tracing::debug!(rare = Cue::ReclaimedARecord.text(), header = ?entry.header);
         self.replace(Some(entry), None)
     }
 

@@ -8,6 +8,7 @@
 use std::ops::RangeInclusive;
 
 use bytes::Bytes;
+use cue::Cue;
 use engine::{Blob, Tables};
 use protocol::{Epoch, FileId, Header, Sabotage, overlap, sabotaged};
 
@@ -92,7 +93,7 @@ impl Shard<'_, '_> {
 
     /// Frees the staged fragment of a record that will never be complete.
     pub(crate) fn abandon_staged(&mut self, header: &Header) -> Result<()> {
-        tracing::debug!(rare = "freed an abandoned staged fragment", ?header);
+        tracing::debug!(rare = Cue::FreedAnAbandonedStagedFragment.text(), ?header);
         self.free_staged(header)
     }
 

@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use cue::Cue;
 use futures::future::{join, join_all};
 use protocol::cluster::TombstoneCursor;
 use protocol::quorum::{MemberState, Tally, awaits_acceptance, fence_quorum};
@@ -174,7 +175,7 @@ impl Member {
         if went_back
             && (self.standing == MemberState::Joining || self.standing == MemberState::Blank && self.heir)
         {
-            tracing::warn!(rare = "disk went back", group = %self.group.id, "this disk is older than it was");
+            tracing::warn!(rare = Cue::DiskWentBack.text(), group = %self.group.id, "this disk is older than it was");
             (self.standing, self.heir) = (MemberState::Blank, false);
             self.term.witnesses.clear();
             shard.set_trust(self.trust());
@@ -206,7 +207,7 @@ impl Member {
 
     fn try_unfence(&mut self, shard: &mut Shard) {
         if self.fenced && self.term.unfenced.len() >= fence_quorum(self.group.code) {
-            tracing::debug!(rare = "fence lifted", group = %self.group.id);
+            tracing::debug!(rare = Cue::FenceLifted.text(), group = %self.group.id);
             self.fenced = false;
             self.earlier_leases_end =
                 (!sabotaged(Sabotage::ForgetLeasesAtFence)).then(|| self.lease_horizon.extend());

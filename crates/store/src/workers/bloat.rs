@@ -13,6 +13,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use bytes::Bytes;
+use cue::Cue;
 use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
@@ -164,7 +165,7 @@ impl Urgent<'_> {
     async fn stop_writers_and_compact(&self) -> Option<()> {
         self.ask_all(Stops::Offers).await?;
         sleep(POLL).await;
-        tracing::debug!(rare = "writers wait for a compaction", chunk = ?self.chunk);
+        tracing::debug!(rare = Cue::WritersWaitForACompaction.text(), chunk = ?self.chunk);
         let (began, mut pause) = (Instant::now(), POLL);
         while began.elapsed() < QUIET_TIMEOUT {
             shard::bloat(&self.server.engine.lock(), self.chunk, &self.server.config.tuning).ok()??;

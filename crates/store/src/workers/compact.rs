@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use cue::Cue;
 use layout::Piece;
 use protocol::store::Priority;
 use protocol::{FileId, Group, Version, WriterId};
@@ -120,7 +121,7 @@ pub(super) async fn carry_out(
 ) -> bool {
     let is_done = server.peers.compact(FileId(file), &piece, floor).await;
     if is_done {
-        tracing::debug!(rare = "compaction", file, ?piece, ?floor);
+        tracing::debug!(rare = Cue::Compaction.text(), file, ?piece, ?floor);
         server.traffic.lock().compactions += 1;
     }
     is_done

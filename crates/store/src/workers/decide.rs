@@ -10,6 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
+use cue::Cue;
 use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
@@ -308,7 +309,7 @@ async fn confirm_offers(context: &ShardContext, open: &mut Vec<Finding>) {
             is_write_back: false,
             usual_time: Default::default(),
         };
-        tracing::debug!(rare = "offer confirmed by a member", %seat, header = ?write.header);
+        tracing::debug!(rare = Cue::OfferConfirmedByAMember.text(), %seat, header = ?write.header);
         timeout(POLL, context.ask(seat, write, Bytes::new()))
     };
     let mut calls = Vec::new();
@@ -336,7 +337,7 @@ async fn keep_sizes(context: &ShardContext, stuck: impl Iterator<Item = &Finding
         if reach >= Reach::from(header) {
             continue;
         }
-        tracing::warn!(rare = "file extended over a write in doubt", file = %header.file, size = header.end(),
+        tracing::warn!(rare = Cue::FileExtendedOverAWriteInDoubt.text(), file = %header.file, size = header.end(),
             "extending a file over a write that may have been acknowledged");
         let (generation, start) =
             (header.version.generation, header.chunk() + u64::from(header.range().start));
@@ -427,7 +428,7 @@ pub(super) async fn count_holders(context: &ShardContext, headers: Vec<Header>) 
     let (complete, open): (Vec<_>, Vec<_>) = findings.partition(|it| it.verdict == Some(Verdict::Complete));
     share_marks(context, &complete);
     for Finding { header, evidence, .. } in complete {
-        tracing::debug!(rare = "marked by counting", group = %context.group.id, ?header);
+        tracing::debug!(rare = Cue::MarkedByCounting.text(), group = %context.group.id, ?header);
         let _ = context.step(|_, shard| shard.mark(&header, evidence.holders));
     }
     (answers.into_keys().collect(), open)
@@ -537,7 +538,7 @@ pub(super) fn judge(
         Verdict::Undecided
             if !is_fillable && evidence.is_outvoted(code, &counted) && !header.is_compaction() =>
         {
-            tracing::debug!(rare = "offer outvoted", ?header);
+            tracing::debug!(rare = Cue::OfferOutvoted.text(), ?header);
             Verdict::Absent
         }
         verdict => verdict,
@@ -586,7 +587,7 @@ async fn settler_falls_silent(context: &ShardContext, headers: &[Header]) {
 
 /// A new epoch fences the writers, and names a settler that is up.
 pub(super) async fn ask_for_epoch(context: &ShardContext, silent: Seats, blocking: bool) {
-    tracing::debug!(rare = "new epoch to settle", group = %context.group.id, epoch = %context.group.epoch, blocking);
+    tracing::debug!(rare = Cue::NewEpochToSettle.text(), group = %context.group.id, epoch = %context.group.epoch, blocking);
     match context.server.config.meta.call(NewEpoch { at: context.group.at(), silent, blocking }).await {
         Ok(group) => group.into_iter().for_each(|group| context.server.learn_or_log(group)),
         Err(error) => tracing::warn!(group = %context.group.id, %error, "cannot get a new epoch"),

@@ -19,6 +19,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
+use cue::Cue;
 use futures::future::{join, join_all};
 use futures::{StreamExt, stream};
 use link::RpcError;
@@ -134,7 +135,7 @@ async fn take_over(context: &ShardContext, formers: &[FormerMember]) -> Option<(
                 member.note_unfenced(context.seat, shard);
             }
             if standing != MemberState::Blank && member.heir && unbroken {
-                tracing::debug!(rare = "took over from a former", group = %context.group.id, former = %former.server);
+                tracing::debug!(rare = Cue::TookOverFromAFormer.text(), group = %context.group.id, former = %former.server);
                 shard.clear_blanks_but(&(&held | &doubtful))?;
                 if takes_offers(context.group.code) && !sabotaged(Sabotage::HandOverAsFirm) {
                     shard.note_never_firm_but(&(&firm | &perhaps_firm))?;

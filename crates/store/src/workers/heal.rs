@@ -14,6 +14,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
+use cue::Cue;
 use futures::future::join_all;
 use futures::{StreamExt, stream};
 use link::RpcError;
@@ -223,9 +224,9 @@ async fn store(context: &ShardContext, rebuild: &Rebuild, fragment: Bytes) -> Op
     // Many others were on their way meanwhile.
     check_room(context, rebuild.priority, bytes as u64)?;
     if context.step(|_, shard| shard.restore(header, fragment)).ok()? {
-        tracing::debug!(rare = "healed a fragment", group = %context.group.id, ?header);
+        tracing::debug!(rare = Cue::HealedAFragment.text(), group = %context.group.id, ?header);
         if rebuild.priority == Priority::Rescue {
-            tracing::debug!(rare = "rescued a record");
+            tracing::debug!(rare = Cue::RescuedARecord.text());
         }
         if header.epoch == context.group.epoch && header.is_by_guest() {
             server.shares.of(header.user).note_withheld(header.file);
@@ -269,7 +270,7 @@ async fn have_decoded(
     let asked = Instant::now();
     let Ok(answer) = timeout(PATIENCE, context.ask(peer, RebuildRun(run.to_vec()), Bytes::new())).await
     else {
-        tracing::warn!(rare = "decode timed out", group = %context.group.id, %peer, "a peer has not decoded a fragment in {PATIENCE:?}");
+        tracing::warn!(rare = Cue::DecodeTimedOut.text(), group = %context.group.id, %peer, "a peer has not decoded a fragment in {PATIENCE:?}");
         return None;
     };
     // A run for which the peer has found no time goes on counting against it.

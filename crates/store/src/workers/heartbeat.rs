@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use cue::Cue;
 use engine::{Lsn, Tables};
 use futures::TryFutureExt;
 use protocol::FileId;
@@ -92,7 +93,7 @@ async fn register(server: &Arc<Server>) -> Result<()> {
 /// call failed or was refused.
 async fn remind(server: &Server) -> Result<Option<Stamp>> {
     tracing::warn!(
-        rare = "service reminded",
+        rare = Cue::ServiceReminded.text(),
         "the metadata service was restored; telling it this server's groups"
     );
     let (meta, mut from) = (server.config.meta.with_deadline(None), FileId(0));

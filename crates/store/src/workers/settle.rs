@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use cue::Cue;
 use futures::future::join_all;
 use futures::{StreamExt, stream};
 use protocol::cluster::ListSettled;
@@ -98,7 +99,7 @@ impl Server {
         let (_, unfilled) =
             count_holders(&context, to_fill.into_iter().map(|finding| finding.header).collect()).await;
         if unfilled.iter().any(is_beyond_filling) {
-            tracing::debug!(rare = "new epoch to decide afresh", group = %at.group);
+            tracing::debug!(rare = Cue::NewEpochToDecideAfresh.text(), group = %at.group);
             ask_for_epoch(&context, Seats::default(), false).await;
         }
         Ok(())
@@ -217,8 +218,8 @@ fn decide(context: &ShardContext, finding: &Finding) -> Answer<Option<Decision>>
         let decision = decisions.get(&header.version).copied().or(fitting);
         decisions.extend(decision.map(|decision| (header.version, decision)));
         match decision {
-            Some(Decision::Fill(_)) => tracing::debug!(rare = "settled by filling in", ?header),
-            Some(Decision::Drop) => tracing::debug!(rare = "settled by dropping", ?header),
+            Some(Decision::Fill(_)) => tracing::debug!(rare = Cue::SettledByFillingIn.text(), ?header),
+            Some(Decision::Drop) => tracing::debug!(rare = Cue::SettledByDropping.text(), ?header),
             None => {}
         }
         Ok(decision)
@@ -283,7 +284,7 @@ async fn fill_in(context: &ShardContext, finding: &Finding, heard: Seats) {
             if !may_confirm(code, keepers.len())
                 && send_fill(context, finding, heard, seat, FillStep::Stage).await
             {
-                tracing::debug!(rare = "staged for a fill", %seat, ?header);
+                tracing::debug!(rare = Cue::StagedForAFill.text(), %seat, ?header);
                 keepers.insert(seat);
             }
         }

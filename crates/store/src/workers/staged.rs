@@ -9,6 +9,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use cue::Cue;
 use protocol::cluster::SettleFiles;
 use protocol::quorum::MemberState;
 use protocol::store::{Answer, Vote};
@@ -103,7 +104,7 @@ async fn free_unknown(context: &ShardContext, headers: &[Header]) -> Answer<()> 
         let latest = BTreeMap::from_iter(unknown.iter().map(|header| (header.file, header.epoch)));
         let request = SettleFiles(latest.into_iter().map(|(file, epoch)| (group.id, file, epoch)).collect());
         let outcome = context.server.config.meta.call(request).await;
-        tracing::debug!(rare = "files settled to free their leftovers", group = %group.id, ?outcome);
+        tracing::debug!(rare = Cue::FilesSettledToFreeTheirLeftovers.text(), group = %group.id, ?outcome);
         if !matches!(outcome, Ok(true)) {
             sleep(context.server.config.tuning.settle_after).await;
         }

@@ -5,6 +5,7 @@
 
 use std::time::Duration;
 
+use cue::Cue;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tokio::time::{Instant, sleep, timeout};
@@ -34,7 +35,7 @@ impl Dialer {
             return Some(Route::Direct(direct));
         }
         tracing::warn!(
-            rare = "relayed",
+            rare = Cue::Relayed.text(),
             address = self.address,
             "no route to a node; going through a storage server"
         );

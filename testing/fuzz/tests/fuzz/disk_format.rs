@@ -5,6 +5,7 @@ use std::io;
 use std::path::Path;
 
 use client::Client;
+use cue::Cue;
 use host::Access;
 use protocol::namespace::{Permissions, ROOT, XattrMode};
 use protocol::wire;
@@ -110,7 +111,7 @@ fn run_on_disks_of(version: u32) {
             let is_closed_to_old_builds = |bytes: Vec<u8>| bytes[8..12] == engine::DISK_VERSION.to_be_bytes();
             assert!(now.is_some_and(is_closed_to_old_builds), "{}", file.directory);
         }
-        for damage in ["index rebuilt", "log salvaged", "records refused"] {
+        for damage in [Cue::IndexRebuilt, Cue::LogSalvaged, Cue::RecordsRefused] {
             assert_eq!(world.count_rare(damage), 0, "{damage}");
         }
     });

@@ -12,6 +12,7 @@ use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
 
+use cue::Cue;
 use futures::future::{join, join_all, select_all};
 use layout::Code;
 use protocol::cluster::{DrainError, Retire, Retirement, SetCode};
@@ -27,26 +28,26 @@ use crate::workload::Workload;
 use crate::{Failure, bent, inspection, operator};
 
 /// The rare paths at which faults like to strike.
-const CUES: [&str; 19] = [
-    "record offered",
-    "offer confirmed at once",
-    "offer declined",
-    "staged for a fill",
-    "second round",
-    "skipped a member",
-    "floor set",
-    "compaction sent",
-    "inherited a header",
-    "marked by counting",
-    "new epoch to settle",
-    "settled by filling in",
-    "settled by dropping",
-    "healed a fragment",
-    "move",
-    "replace",
-    "fence lifted",
-    "formers released",
-    "snapshot installed",
+const CUES: [Cue; 19] = [
+    Cue::RecordOffered,
+    Cue::OfferConfirmedAtOnce,
+    Cue::OfferDeclined,
+    Cue::StagedForAFill,
+    Cue::SecondRound,
+    Cue::SkippedAMember,
+    Cue::FloorSet,
+    Cue::CompactionSent,
+    Cue::InheritedAHeader,
+    Cue::MarkedByCounting,
+    Cue::NewEpochToSettle,
+    Cue::SettledByFillingIn,
+    Cue::SettledByDropping,
+    Cue::HealedAFragment,
+    Cue::Move,
+    Cue::Replace,
+    Cue::FenceLifted,
+    Cue::FormersReleased,
+    Cue::SnapshotInstalled,
 ];
 /// How long a fault lies in wait for its cue.
 const AMBUSH: Duration = Duration::from_secs(8);
@@ -135,7 +136,7 @@ impl<'a> Faults<'a> {
         None
     }
 
-    async fn ambush(&self, cues: &[&str]) -> Option<Node> {
+    async fn ambush(&self, cues: &[Cue]) -> Option<Node> {
         let cues = [0; 4].map(|_| Box::pin(self.cluster.world.next_rare(self.dice.pick(cues))));
         let (culprit, ..) = timeout(AMBUSH, select_all(cues)).await.ok()?;
         sleep(self.dice.millis(0..=10)).await;
@@ -273,11 +274,11 @@ impl<'a> Faults<'a> {
             0 => during(Fault::Pause, machine, time, Node::pause, Node::resume).await,
             // To trust the clocks is to rule out a freeze.
             1 if !self.cluster.plan.trusts_clocks => {
-                tracing::debug!(rare = "machine frozen", ?time, "freezes {machine:?}");
+                tracing::debug!(rare = Cue::MachineFrozen.text(), ?time, "freezes {machine:?}");
                 machine.freeze(sleep(time)).await;
             }
             _ => {
-                tracing::debug!(rare = "machine suspended", ?time, "suspends {machine:?}");
+                tracing::debug!(rare = Cue::MachineSuspended.text(), ?time, "suspends {machine:?}");
                 machine.suspend(sleep(time)).await;
             }
         }
@@ -289,7 +290,7 @@ impl<'a> Faults<'a> {
         let voters = inspection::status(self.cluster).await.map(|status| status.voters).unwrap_or_default();
         let parity = self.cluster.plan.codes().into_iter().map(Code::m).min().expect("there is a code");
         let victims = sparing_a_majority(servers, &voters, parity - 1);
-        tracing::debug!(rare = "several servers silent");
+        tracing::debug!(rare = Cue::SeveralServersSilent.text());
         let silence = async |victim: &Rc<Daemon>| match self.dice.range(0..3) {
             0 => self.halt(&victim.node, time).await,
             1 => self.cut_off(std::slice::from_ref(&victim.node), time).await,
@@ -396,7 +397,7 @@ impl<'a> Faults<'a> {
 
     async fn await_truncate(&self) {
         self.workload.burst();
-        let _or_none_came = timeout(AMBUSH, self.cluster.world.next_rare("bar complete")).await;
+        let _or_none_came = timeout(AMBUSH, self.cluster.world.next_rare(Cue::BarComplete)).await;
         sleep(self.dice.millis(0..=self.dice.pick(&[10, 50, 200]))).await;
     }
 
@@ -594,13 +595,13 @@ pub(crate) async fn lose_several(cluster: &Cluster) -> Result<(), Failure> {
     if voters.len() < 6 {
         return Ok(());
     }
-    let compactor = timeout(NOTICE * 3, cluster.world.next_rare("compaction sent")).await.ok().flatten();
+    let compactor = timeout(NOTICE * 3, cluster.world.next_rare(Cue::CompactionSent)).await.ok().flatten();
     servers.sort_by_cached_key(|server| (Some(&server.node) != compactor.as_ref(), dice.word()));
     sleep(dice.millis(0..=2)).await;
     let victims = sparing_a_majority(servers, &voters, count);
     match victims.len() {
-        2 => tracing::debug!(rare = "two servers lost"),
-        _ => tracing::debug!(rare = "more than two servers lost"),
+        2 => tracing::debug!(rare = Cue::TwoServersLost.text()),
+        _ => tracing::debug!(rare = Cue::MoreThanTwoServersLost.text()),
     }
     for server in victims {
         announce(Fault::Wipe, &server.node).power_off();

@@ -1,5 +1,6 @@
 //! A power cut that spoils a sector.
 
+use cue::Cue;
 use simhost::{Dice, Spoil};
 
 use crate::cluster::Daemon;
@@ -37,6 +38,6 @@ pub(super) fn cut_power_and_spoil(daemon: &Daemon, dice: &Dice) {
     let among_last = if is_records_log(path) { 1 } else { dice.pick(&[2, 4, blocks.len()]) };
     let (offset, how) =
         (dice.pick(&blocks[blocks.len().saturating_sub(among_last)..]), dice.pick(&Spoil::ALL));
-    tracing::debug!(rare = "sector spoilt at a power cut", ?how, path, offset, "on {}", node.name());
+    tracing::debug!(rare = Cue::SectorSpoiltAtAPowerCut.text(), ?how, path, offset, "on {}", node.name());
     node.spoil(path, offset, how);
 }

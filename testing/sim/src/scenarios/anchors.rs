@@ -53,6 +53,7 @@ pub(crate) async fn all_go_back(cluster: &Cluster, workload: &Workload) -> Resul
 
 #[cfg(test)]
 mod tests {
+    use cue::Cue;
     use simhost::{ANCHORS, Tracing};
 
     use super::*;
@@ -73,7 +74,7 @@ mod tests {
             cluster.may_be_old_copies.set(is_old);
             let read = read_after(cluster, workload, |node, old| swap(cluster, node, old)).await;
             assert_eq!(read.as_deref(), expected);
-            assert_eq!(cluster.world.count_rare("old copy noticed") > 0, is_old);
+            assert_eq!(cluster.world.count_rare(Cue::OldCopyNoticed) > 0, is_old);
             Ok(())
         });
     }
@@ -118,7 +119,7 @@ mod tests {
                 }
             };
             assert_eq!(read_after(cluster, workload, swap).await.as_deref(), Some(&b"new"[..]));
-            assert!(cluster.world.count_rare("old copy noticed") > 0);
+            assert!(cluster.world.count_rare(Cue::OldCopyNoticed) > 0);
             Ok(())
         });
     }

@@ -3,6 +3,7 @@
 use std::cell::Cell;
 use std::rc::Rc;
 
+use cue::Cue;
 use protocol::cluster::{FetchGroups, Retire, Retirement};
 use protocol::status::Health;
 use protocol::watch::SERVER_TERM;
@@ -26,7 +27,7 @@ fn plan(code: &str, servers: usize) -> impl Fn(&Dice) -> Plan {
 }
 
 async fn await_compactor(cluster: &Cluster) -> Node {
-    let sent = timeout(SECOND * 300, cluster.world.next_rare("compaction sent")).await;
+    let sent = timeout(SECOND * 300, cluster.world.next_rare(Cue::CompactionSent)).await;
     sent.unwrap_or_else(|_| panic!("no compaction at {}", cluster.plan.code)).expect("a server logs that")
 }
 
@@ -117,7 +118,7 @@ fn with_one_parity_a_compaction_is_decided_from_what_a_former_has_staged() {
             compactor.node.power_off();
             world.mend(&compactor.node, &compactor.node);
             let loss = async {
-                world.next_rare("inherited a header").await;
+                world.next_rare(Cue::InheritedAHeader).await;
                 cluster.scrap(&daemon(cluster, &holder.expect("a group has several members")));
             };
             cluster.hold_down_while(&compactor, loss).await;
@@ -195,7 +196,7 @@ fn a_compaction_that_an_old_disk_brings_back_hides_no_write_that_was_read() {
         let with_write = lacker.node.snapshot();
         writer.reset_connections(1.0);
         pair.iter().for_each(|member| world.mend(&writer, member));
-        world.next_rare("settled by dropping").await;
+        world.next_rare(Cue::SettledByDropping).await;
         sleep(SECOND).await;
         for offset in 0..40 {
             worker.write(offset * 2, 1).await.expect("all is well");
@@ -213,7 +214,7 @@ fn a_compaction_that_an_old_disk_brings_back_hides_no_write_that_was_read() {
         // That depends on who the settler is, so some seeds drop the write again.
         set_paths(cluster, false, &pair[..1], &pair[1..]);
         lacker.node.restore(with_write);
-        let filled = timeout(SECOND * 60, world.next_rare("filled in under a floor")).await;
+        let filled = timeout(SECOND * 60, world.next_rare(Cue::FilledInUnderAFloor)).await;
         staged.update(|count| count + u32::from(filled.is_ok()));
         compactor.node.power_off();
         let read = async {
@@ -255,9 +256,9 @@ fn a_successor_compacts_only_once_it_takes_records() {
         for offset in 0..40 {
             worker.write(offset * 2, 1).await.expect("one server may be down");
         }
-        world.next_rare("fence lifted").await;
+        world.next_rare(Cue::FenceLifted).await;
         let lifted = world.elapsed();
-        timeout(SECOND * 60, world.next_rare("floor set")).await.expect("it compacts in the end");
+        timeout(SECOND * 60, world.next_rare(Cue::FloorSet)).await.expect("it compacts in the end");
         assert!(world.elapsed() - lifted >= SERVER_TERM, "the compactor would refuse its own record");
         Ok(())
     });
@@ -391,7 +392,7 @@ fn a_removed_former_that_returns_with_the_mark_of_a_compaction_costs_no_data() {
             let heir = cluster.daemons().into_iter().find(|it| it.address() == member.address);
             successor.push(heir.expect("it is a server").node.clone());
             assert_eq!(service.call(Retire { server, how: Retirement::Remove }).await, Ok(Ok(())));
-            _ = timeout(SECOND * 30, cluster.world.next_rare("settled by dropping")).await;
+            _ = timeout(SECOND * 30, cluster.world.next_rare(Cue::SettledByDropping)).await;
             sleep(SECOND / 20).await;
             // It must neither compact afresh nor have its former let go.
             set_paths(cluster, false, &successor, &[&others[..], &meta].concat());

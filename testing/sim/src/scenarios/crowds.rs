@@ -3,6 +3,7 @@
 use std::cell::Cell;
 
 use client::namespace::{OpenOptions, Permissions, ROOT};
+use cue::Cue;
 use futures::future::{join, join_all};
 use simhost::{Dice, Latency, Node};
 use tokio::time::{sleep, timeout};
@@ -46,8 +47,8 @@ fn proxies(cluster: &Cluster, worker: &Worker) -> [Node; 2] {
 fn a_crowd_shares_a_few_surveys() {
     passes(2, wide, async |cluster, workload| {
         all_see_the_size(&crowd(cluster, workload, CROWD).await).await;
-        assert!((1..=6).contains(&cluster.world.count_rare("survey by a proxy")));
-        assert_eq!(cluster.world.count_rare("no proxy answered"), 0);
+        assert!((1..=6).contains(&cluster.world.count_rare(Cue::SurveyByAProxy)));
+        assert_eq!(cluster.world.count_rare(Cue::NoProxyAnswered), 0);
         Ok(())
     });
 }
@@ -61,7 +62,7 @@ fn clients_ask_the_groups_themselves_only_if_both_proxies_are_silent() {
         for (proxy, unanswered) in proxies.iter().zip([0, 3]) {
             cluster.world.cut(proxy, &clients);
             all_see_the_size(&crowd).await;
-            assert_eq!(cluster.world.count_rare("no proxy answered"), unanswered);
+            assert_eq!(cluster.world.count_rare(Cue::NoProxyAnswered), unanswered);
         }
         proxies.iter().for_each(|proxy| cluster.world.mend(proxy, &clients));
         Ok(())
@@ -74,7 +75,7 @@ fn a_size_is_asked_on_another_connection_only_while_fragments_are_under_way() {
         1,
         |dice| Plan { proxy_above: usize::MAX, ..wide(dice) },
         async |cluster, workload| {
-            let bypassed = || cluster.world.count_rare("size asked past a busy link");
+            let bypassed = || cluster.world.count_rare(Cue::SizeAskedPastABusyLink);
             let crowd = crowd(cluster, workload, 1).await;
             sleep(SECOND).await;
             all_see_the_size(&crowd).await;

@@ -125,6 +125,7 @@ pub(crate) async fn one_holder_comes_and_goes(cluster: &Cluster, workload: &Work
 mod tests {
     use super::*;
     use crate::scenarios::regressions::passes;
+    use cue::Cue;
 
     fn passes_with_each_code(trouble: impl AsyncFn(&Cluster, &Workload) -> Result<(), Failure>) {
         for code in ["1+2", "2+2", "4+2", "2+1", "2+3"] {
@@ -186,7 +187,7 @@ mod tests {
                     set_paths(cluster, false, holder, &next);
                     scene.next.write(10, 100).await.expect("one server may be silent");
                     silent.pause();
-                    cluster.world.next_rare("settled by filling in").await;
+                    cluster.world.next_rare(Cue::SettledByFillingIn).await;
                     sleep(SECOND * 10).await;
                     silent.resume();
                     set_paths(cluster, true, holder, &next);
@@ -208,7 +209,7 @@ mod tests {
                     let writes =
                         (0..20).map(|nth| [&scene.dead, &scene.next][nth % 2].write(nth as u64 * 5, 5));
                     assert!(futures::future::join_all(writes).await.iter().all(Option::is_some));
-                    assert_eq!(cluster.world.count_rare("second round"), 0);
+                    assert_eq!(cluster.world.count_rare(Cue::SecondRound), 0);
                     scene.next.truncate(0).await.expect("all is well");
                     scene.dead.create("a", false).await.expect("it learns of the truncate");
                 }

@@ -1,6 +1,7 @@
 //! Staged like the [`crate::scenarios::regressions`]: what must follow when a reader asks for a record to be settled.
 
 use bytes::Bytes;
+use cue::Cue;
 use protocol::Seats;
 use protocol::store::{Decide, Lookup};
 use simhost::Dice;
@@ -23,7 +24,7 @@ fn a_reader_need_not_ask_again_in_the_epoch_that_its_demand_brought_about() {
         cluster.world.cut(&cluster.world.node("admin"), &nodes[3]);
         // Its record is many pages from the first.
         worker.read(cluster.plan.span / 4 * 3, 1).await.expect("one server is no obstacle");
-        assert_eq!(cluster.world.count_rare("reader waits for a settler"), 1);
+        assert_eq!(cluster.world.count_rare(Cue::ReaderWaitsForASettler), 1);
         cluster.world.mend(&cluster.world.node("admin"), &nodes[3]);
         Ok(())
     });

@@ -91,6 +91,7 @@ pub(crate) async fn fill_the_voters(cluster: &Cluster, workload: &Workload) -> R
 
 #[cfg(test)]
 mod tests {
+    use cue::Cue;
     use protocol::quorum::MemberState;
     use protocol::status::{Health, ServerState};
     use simhost::{Latency, Spoil};
@@ -182,7 +183,7 @@ mod tests {
             set_paths(cluster, false, &alone, &peers);
             for _ in 0..2 {
                 sleep(SECOND * 20).await;
-                assert_eq!(cluster.world.count_rare("log salvaged"), 1);
+                assert_eq!(cluster.world.count_rare(Cue::LogSalvaged), 1);
                 let group = first_group(&workload.worker(cluster).await.client).await;
                 assert_eq!(inspection::standing(cluster, &group, seat, file).await, Ok(MemberState::Blank));
                 victim.node.power_off();
@@ -216,7 +217,7 @@ mod tests {
             victim.set_disk_latency(Latency { usual: 3000, slow_share: 0.2, slow: 10_000 });
             tokio::select! {
                 biased;
-                _ = cluster.world.next_rare("replace") => panic!("a slow server was replaced"),
+                _ = cluster.world.next_rare(Cue::Replace) => panic!("a slow server was replaced"),
                 () = async { for _ in 0..20 { fill(workload).await } } => {}
             }
             victim.set_disk_latency(Latency::QUICK);

@@ -8,6 +8,7 @@ use std::ops::Range;
 use std::rc::Rc;
 
 use client::namespace::{Lock, LockFamily, LockMode, OpenOptions, Permissions, ROOT, Striping};
+use cue::Cue;
 use futures::future::join;
 use protocol::cluster::{DrainError, Retire, Retirement};
 use protocol::status::Health;
@@ -220,7 +221,7 @@ fn a_lock_that_waited_for_a_write_in_doubt_also_waits_for_a_record_that_was_made
         worker.write(SIZE, IN_DOUBT).await.expect("this ends the doubt, and no epoch");
         tokio::select! {
             biased;
-            _ = cluster.world.next_rare("settled by dropping") => {}
+            _ = cluster.world.next_rare(Cue::SettledByDropping) => {}
             _ = gets_lock(&mut worker) => panic!("the record is not settled"),
         }
         assert!(gets_lock(&mut worker).await);
@@ -460,7 +461,7 @@ fn a_file_whose_last_write_awaits_room_can_be_measured_read_shortened_and_delete
             sleep(SECOND).await;
         }
         let outage = async {
-            cluster.world.next_rare("record sent after its intent").await;
+            cluster.world.next_rare(Cue::RecordSentAfterItsIntent).await;
             down.node.power_off();
             cluster.hold_down(&down, SECOND * 360).await;
         };

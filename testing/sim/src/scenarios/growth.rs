@@ -71,6 +71,7 @@ pub(crate) async fn first_chunk_is_held_up(cluster: &Cluster, workload: &Workloa
 mod tests {
     use super::*;
     use crate::scenarios::regressions::passes;
+    use cue::Cue;
 
     #[test]
     fn a_call_whose_first_chunk_is_held_up_shows_no_zeros_and_leaves_none() {
@@ -152,7 +153,7 @@ mod tests {
             let times = futures::future::join_all(ranks.iter().enumerate().map(write)).await;
             // Even the first rank, which extends the file from its end until it looks at the size again.
             assert!(times.iter().all(|&time| time * 2 < in_order), "{times:?}, against {in_order:?}");
-            for path in ["second round", "reader waits for a settler", "new epoch to settle"] {
+            for path in [Cue::SecondRound, Cue::ReaderWaitsForASettler, Cue::NewEpochToSettle] {
                 assert_eq!(cluster.world.count_rare(path), 0, "{path}");
             }
             for name in ["checkpoint", "alone"] {

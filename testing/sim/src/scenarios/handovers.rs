@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use client::RpcError;
+use cue::Cue;
 use futures::FutureExt;
 use futures::future::{join, join_all};
 use layout::Stripe;
@@ -289,7 +290,7 @@ fn a_former_can_follow_a_lost_member_though_a_compaction_awaits_that_member() {
             }
             // Seats begin to move to the newcomer before the service has noticed the loss.
             cluster.add(Role::Store);
-            let compactor = world.next_rare("compaction sent").await.expect("a server logs that");
+            let compactor = world.next_rare(Cue::CompactionSent).await.expect("a server logs that");
             let others: Vec<_> = old.into_iter().filter(|server| server.node != compactor).collect();
             cluster.scrap(&world.dice().pick(&others));
             Ok(())
@@ -307,7 +308,7 @@ fn a_former_can_follow_a_lost_successor_though_another_successor_awaits_a_compac
             worker.write(offset, 1).await.expect("all is well");
         }
         let all = members_then_spares(cluster, &worker);
-        let compactor = cluster.world.next_rare("compaction sent").await.expect("a server logs that");
+        let compactor = cluster.world.next_rare(Cue::CompactionSent).await.expect("a server logs that");
         let others: Vec<_> = all.iter().filter(|&server| *server != compactor).cloned().collect();
         let (formers, meta) = (&others[..2], [cluster.with_role(Role::Meta)[0].node.clone()]);
         // The first misses the compaction. Both lose their seats, which takes up the two spares.
@@ -330,7 +331,7 @@ fn a_founder_that_never_heard_of_its_group_vouches_for_its_successor() {
         sleep(SECOND * 30).await;
         let old = cluster.with_role(Role::Store);
         cluster.add(Role::Store);
-        cluster.world.next_rare("registration").await.expect("the service logs that");
+        cluster.world.next_rare(Cue::Registration).await.expect("the service logs that");
         // The newcomer is cut off just before a group is made for it. Its successor can hear no other member.
         sleep(SECOND * 5 / 2).await;
         let (all, meta) = (servers(cluster), [cluster.with_role(Role::Meta)[0].node.clone()]);

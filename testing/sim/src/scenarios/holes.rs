@@ -171,6 +171,7 @@ mod tests {
     use crate::cluster::{DIR, Role};
     use crate::inspection;
     use crate::scenarios::regressions::passes;
+    use cue::Cue;
 
     #[test]
     fn data_is_found_though_no_member_has_all_of_it() {
@@ -228,7 +229,7 @@ mod tests {
                 oracle.check_tight(client, id).await?;
             }
         }
-        assert!(cluster.world.count_rare("compaction") > 0);
+        assert!(cluster.world.count_rare(Cue::Compaction) > 0);
         observer.remove_path(NAME).await.unwrap();
         Ok(())
     }

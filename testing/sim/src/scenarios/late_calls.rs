@@ -3,6 +3,7 @@
 //! In each, the next holder reads the file, the call is let go, and the next holder must find the same again.
 
 use client::namespace::{LEASE_TIME, Lock, LockFamily, LockMode};
+use cue::Cue;
 use futures::future::join;
 use protocol::namespace::Fence;
 use simhost::{Dice, Node};
@@ -143,7 +144,7 @@ pub(crate) async fn revive_after_unlock(cluster: &Cluster, workload: &Workload) 
     set_paths(cluster, false, other_holders, &[dropper, lackers].concat());
     scene.holder.open = None;
     let revive = async {
-        assert_ne!(cluster.world.count_rare("settled by dropping"), 0);
+        assert_ne!(cluster.world.count_rare(Cue::SettledByDropping), 0);
         let others = [dropper, other_holders, heard].concat();
         set_paths(cluster, false, silent, &others);
         dropper[0].restore(image);
@@ -201,7 +202,7 @@ pub(crate) async fn unlock_during_commit(cluster: &Cluster, workload: &Workload)
     let scene = Scene::set(cluster, workload, LockFamily::Range).await;
     let voters = [servers(cluster), scene.leader()].concat();
     let kill_in_the_commit = async {
-        cluster.world.next_rare("bar complete").await;
+        cluster.world.next_rare(Cue::BarComplete).await;
         let slow = simhost::Latency { usual: 300, slow_share: 0.0, slow: 0 };
         voters.iter().for_each(|voter| voter.set_disk_latency(slow));
         sleep(SECOND / 50).await;
@@ -239,7 +240,7 @@ pub(crate) async fn truncate_after_death(cluster: &Cluster, workload: &Workload)
 
 /// Holds up the second request of the next truncate, which is the one that commits.
 async fn hold_up_after_the_bar(cluster: &Cluster, machine: &Node, receivers: &[Node]) {
-    cluster.world.next_rare("bar complete").await;
+    cluster.world.next_rare(Cue::BarComplete).await;
     receivers.iter().for_each(|receiver| cluster.world.cut(machine, receiver));
 }
 
@@ -277,7 +278,7 @@ pub(crate) async fn revive_on_two_old_disks(
     let copy = || [1, 2].map(|nth| (&all[nth], all[nth].snapshot()));
     let images = std::cell::RefCell::new(copy());
     let copy_until_the_drop = async {
-        while is_recent && cluster.world.count_rare("settled by dropping") == 0 {
+        while is_recent && cluster.world.count_rare(Cue::SettledByDropping) == 0 {
             images.replace(copy());
             sleep(SECOND / 50).await;
         }
@@ -289,7 +290,7 @@ pub(crate) async fn revive_on_two_old_disks(
     connect(0, false);
     scene.holder.open = None;
     let revive = async {
-        assert_ne!(cluster.world.count_rare("settled by dropping"), 0);
+        assert_ne!(cluster.world.count_rare(Cue::SettledByDropping), 0);
         images.borrow().iter().for_each(|(node, image)| node.restore(image.clone()));
         if is_recent {
             outsiders[0].power_off();
@@ -455,7 +456,7 @@ mod tests {
             let write = scene.holder.edit_in_turn(scene.turn, OVERWRITE);
             assert!(scene.hold_up_record(&servers[K..], write).await.is_none());
             scene.holder.open = None;
-            cluster.world.next_rare("groups fenced for a lock").await.expect("the leader logs that").kill();
+            cluster.world.next_rare(Cue::GroupsFencedForALock).await.expect("the leader logs that").kill();
             watch(&scene.next, LockFamily::Range, let_go(cluster, &scene.machine, &servers[K..])).await;
             Ok(())
         });
@@ -476,7 +477,7 @@ mod tests {
             assert!(timeout(SECOND, allocating).await.is_err(), "the record is held up");
             scene.holder.open = None;
             watch(&scene.next, LockFamily::Range, let_go(cluster, &scene.machine, &servers)).await;
-            assert_ne!(cluster.world.count_rare("write fenced for an unlock"), 0, "it had sent its record");
+            assert_ne!(cluster.world.count_rare(Cue::WriteFencedForAnUnlock), 0, "it had sent its record");
             Ok(())
         });
     }
@@ -491,7 +492,7 @@ mod tests {
             scene.holder.open = scene.holder.client.open(file).await.ok();
             let turn = scene.holder.begin_turn(&scene.lock).await.expect("it waits");
             let settled =
-                ["settled by dropping", "settled by filling in"].map(|path| cluster.world.count_rare(path));
+                [Cue::SettledByDropping, Cue::SettledByFillingIn].map(|path| cluster.world.count_rare(path));
             assert_ne!(settled, [0, 0], "it was granted with the record undecided");
             scene.next.read_in_turn(turn).await.expect("the servers are up");
             let_go(cluster, &scene.machine, &servers[K..]).await;
@@ -525,7 +526,7 @@ mod tests {
             let (scene, servers) = (Scene::set(cluster, workload, LockFamily::Whole).await, servers(cluster));
             scene.kill_in_overwrite(&servers[K..]).await;
             scene.holder.client.shutdown().await;
-            let fenced = async { assert_ne!(cluster.world.count_rare("groups fenced for a lock"), 0) };
+            let fenced = async { assert_ne!(cluster.world.count_rare(Cue::GroupsFencedForALock), 0) };
             watch(&scene.next, LockFamily::Whole, fenced).await;
             Ok(())
         });
@@ -552,7 +553,7 @@ mod tests {
             servers[3].kill();
             servers[3].set_disk_latency(cluster.plan.disk_latency);
             while next.append(b"two ").await.is_err() {}
-            assert_ne!(cluster.world.count_rare("write fenced for an unlock"), 0);
+            assert_ne!(cluster.world.count_rare(Cue::WriteFencedForAnUnlock), 0);
             let before = next.read(0, 100).await.expect("the servers are up");
             cluster.world.mend(&machine, &servers[4]);
             sleep(SECOND * 60).await;
@@ -571,7 +572,7 @@ mod tests {
                 scene.holder.edit_in_turn(scene.turn, edit).await.expect("all is well");
             }
             scene.holder.unlock(&scene.lock).await.expect("all is well");
-            assert_eq!(cluster.world.count_rare("lock waits for its changes"), 0);
+            assert_eq!(cluster.world.count_rare(Cue::LockWaitsForItsChanges), 0);
             Ok(())
         });
     }

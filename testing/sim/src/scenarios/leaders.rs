@@ -1,5 +1,6 @@
 //! Staged like the [`crate::scenarios::regressions`]: what must hold when the metadata leader fails, or its caller does.
 
+use cue::Cue;
 use protocol::Generation;
 use protocol::meta::{Answer, Ask, Question, RequestId, Verdict};
 use protocol::namespace::{self, AwaitCut};
@@ -97,7 +98,7 @@ fn a_truncate_whose_caller_has_died_takes_effect_as_soon_as_it_is_committed() {
         servers(cluster).iter().for_each(|voter| voter.set_link_latency(Some(slow)));
         for size in (90..100).rev() {
             let kill_in_the_commit = async {
-                cluster.world.next_rare("bar complete").await;
+                cluster.world.next_rare(Cue::BarComplete).await;
                 sleep(SECOND / 100).await;
             };
             tokio::select! {

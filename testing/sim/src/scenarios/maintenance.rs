@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use cue::Cue;
 use futures::future::join_all;
 use protocol::ServerId;
 use protocol::cluster::{Maintain, MaintenanceError};
@@ -42,7 +43,7 @@ fn a_server_in_maintenance_is_replaced_only_when_its_time_is_up_even_by_a_new_le
         let absence = async {
             sleep(SECOND * 90).await;
             worker.write(0, cluster.plan.span).await.expect("writes go on");
-            assert_eq!(cluster.world.count_rare("replace"), 0);
+            assert_eq!(cluster.world.count_rare(Cue::Replace), 0);
             assert!(row(cluster, &servers[0]).await.maintenance_seconds.is_some_and(|left| left <= 10));
             sleep(SECOND * 15).await;
             assert_eq!(row(cluster, &servers[0]).await.seats, 0);
@@ -73,7 +74,8 @@ fn maintenance_that_would_stop_writes_is_refused_and_a_failure_beside_it_is_repa
         let absence = async {
             worker.write(0, cluster.plan.span).await.expect("the one that has failed is replaced");
             assert!(
-                row(cluster, &servers[0]).await.former_seats == 0 && cluster.world.count_rare("replace") > 0
+                row(cluster, &servers[0]).await.former_seats == 0
+                    && cluster.world.count_rare(Cue::Replace) > 0
             );
         };
         let (planned, failed) = (daemon(cluster, &servers[0]), daemon(cluster, &servers[1]));
@@ -94,7 +96,7 @@ fn a_whole_cluster_in_maintenance_stops_and_starts_in_turn_with_no_rebuild() {
         });
         join_all(turns).await;
         await_health(cluster).await?;
-        assert_eq!(cluster.world.count_rare("replace") + cluster.world.count_rare("move"), 0);
+        assert_eq!(cluster.world.count_rare(Cue::Replace) + cluster.world.count_rare(Cue::Move), 0);
         Ok(())
     });
 }
@@ -107,7 +109,7 @@ fn a_server_whose_start_outlasts_the_grace_is_waited_for() {
         servers[0].kill();
         cluster.hold_down(&daemon(cluster, &servers[0]), SECOND * 6).await;
         while !row(cluster, &servers[0]).await.starting {
-            assert_eq!(cluster.world.count_rare("replace"), 0);
+            assert_eq!(cluster.world.count_rare(Cue::Replace), 0);
         }
         servers[0].set_disk_hung(true);
         sleep(cluster.plan.grace * 3).await;
@@ -115,7 +117,7 @@ fn a_server_whose_start_outlasts_the_grace_is_waited_for() {
         servers[0].set_disk_hung(false);
         servers[0].set_disk_latency(Latency::QUICK);
         await_health(cluster).await?;
-        assert_eq!(cluster.world.count_rare("replace"), 0);
+        assert_eq!(cluster.world.count_rare(Cue::Replace), 0);
         Ok(())
     });
 }

@@ -38,6 +38,7 @@ pub(crate) async fn read_without_the_core(cluster: &Cluster, workload: &Workload
 #[cfg(test)]
 mod tests {
     use client::namespace::{Place, ROOT, Recode};
+    use cue::Cue;
     use protocol::Header;
     use protocol::cluster::{AddCode, Retirement};
     use simhost::{Dice, Latency, Node};
@@ -112,13 +113,13 @@ mod tests {
             let group = worker.client.servers().group(piece.group).expect("it came with the open");
             // Nobody reads between the rounds, and together they spoil more fragments than the code can lose.
             for seats in [0..2, 2..4] {
-                let found = cluster.world.count_rare("unreadable fragment");
+                let found = cluster.world.count_rare(Cue::UnreadableFragment);
                 for seat in seats.map(layout::Seat) {
                     let fragment = inspection::first_fragment(cluster, &group, seat, file.id(), &piece).await;
                     make_unreadable(&all[usize::from(seat.0)], &fragment, 2000);
                 }
                 sleep(SECOND * 120).await;
-                assert!(cluster.world.count_rare("unreadable fragment") >= found + 2);
+                assert!(cluster.world.count_rare(Cue::UnreadableFragment) >= found + 2);
                 inspection::await_health(cluster).await?;
             }
             worker.read(0, 12_000).await.expect("it is healed");
@@ -228,7 +229,7 @@ mod tests {
                 bytes[at..at + 40].fill(at as u8);
                 file.write(at as u64, &bytes[at..at + 40]).await.expect("all is well");
             }
-            assert!(cluster.world.count_rare("narrow record") > 40);
+            assert!(cluster.world.count_rare(Cue::NarrowRecord) > 40);
             sleep(SECOND * 5).await;
             assert_eq!(fsck::check(&client, "/", |_| {}).await.expect("the service is up").problems, []);
             for pair in crate::traps::servers(cluster).chunks(2) {
@@ -266,7 +267,7 @@ mod tests {
             for offset in (0..free / 6).step_by(row.len()) {
                 file.write(offset, &row).await.expect("it fits");
             }
-            let narrow = cluster.world.count_rare("narrow record") * row.len() as u64;
+            let narrow = cluster.world.count_rare(Cue::NarrowRecord) * row.len() as u64;
             assert!((free / 100..free / 16).contains(&narrow), "{narrow} of {free} bytes");
             client.remove_path("f").await.expect("it exists");
             servers.iter().for_each(|node| node.set_capacity(Node::DEFAULT_CAPACITY));

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use cue::Cue;
 use futures::future::join;
 use layout::Stripe;
 use protocol::cluster::FetchGroups;
@@ -191,7 +192,7 @@ async fn k_take_it_and_settle_alone(scene: Scene<'_>) -> Outcome {
     let (takers, others) = scene.members.split_at(3);
     set_paths(scene.cluster, false, takers, others);
     scene.write_and_die(3).await;
-    timeout(SECOND * 120, scene.cluster.world.next_rare("settled by filling in"))
+    timeout(SECOND * 120, scene.cluster.world.next_rare(Cue::SettledByFillingIn))
         .await
         .expect("three are a witness set");
     sleep(SECOND).await;
@@ -223,7 +224,7 @@ async fn three_disks_go_back(scene: Scene<'_>) -> Outcome {
     let Scene { cluster, members, .. } = &scene;
     let earlier = [members[1].snapshot(), members[2].snapshot()];
     let between_rounds = async {
-        cluster.world.next_rare("offer confirmed as a hedge").await;
+        cluster.world.next_rare(Cue::OfferConfirmedAsAHedge).await;
         members[0].snapshot()
     };
     let apart = |open| (0..5).for_each(|nth| set_paths(cluster, open, &members[..nth], &members[nth..=nth]));
@@ -423,12 +424,12 @@ mod tests {
     use super::*;
     use crate::scenarios::regressions::passes;
 
-    const PATHS: [&str; 5] = [
-        "record offered",
-        "primed a group",
-        "offer confirmed at once",
-        "offer confirmed as a hedge",
-        "fragments sent to be staged",
+    const PATHS: [Cue; 5] = [
+        Cue::RecordOffered,
+        Cue::PrimedAGroup,
+        Cue::OfferConfirmedAtOnce,
+        Cue::OfferConfirmedAsAHedge,
+        Cue::FragmentsSentToBeStaged,
     ];
 
     /// How often each of the [`PATHS`] is taken during ten writes in a row, from this offset on.
@@ -480,11 +481,11 @@ mod tests {
     fn a_dead_writers_complete_offer_can_be_read_without_one_member_and_without_the_service() {
         passes(2, plan("4+2"), async |cluster, workload| {
             let scene = Scene::set(cluster, workload).await;
-            let epochs = cluster.world.count_rare("new epoch to settle");
+            let epochs = cluster.world.count_rare(Cue::NewEpochToSettle);
             scene.write_and_die(6).await;
             scene.members[0].pause();
             let read = timeout(SECOND * 4, scene.other.read(0, 2 * SIZE)).await;
-            assert_eq!((read, cluster.world.count_rare("new epoch to settle")), (Ok(Some(())), epochs));
+            assert_eq!((read, cluster.world.count_rare(Cue::NewEpochToSettle)), (Ok(Some(())), epochs));
             scene.members[0].resume();
             Ok(())
         });
@@ -514,9 +515,9 @@ mod tests {
                 sleep(SECOND * 2).await;
                 let silent = &scene.members[scene.members.len() - silent..];
                 silent.iter().for_each(Node::pause);
-                let offers = cluster.world.count_rare("record offered");
+                let offers = cluster.world.count_rare(Cue::RecordOffered);
                 scene.write_and_die(k - 1).await;
-                assert_eq!(cluster.world.count_rare("record offered"), offers + 1);
+                assert_eq!(cluster.world.count_rare(Cue::RecordOffered), offers + 1);
                 let read = timeout(SECOND * 12, scene.other.read(0, SIZE)).await;
                 silent.iter().for_each(Node::resume);
                 demand(read == Ok(Some(())), "saved bytes wait for silent members")
@@ -530,11 +531,11 @@ mod tests {
             let scene = Scene::set(cluster, workload).await;
             scene.members.iter().for_each(|member| cluster.world.cut(member, &scene.machine));
             scene.write_and_die(6).await;
-            let (at, before) = (scene.group().await.at(), cluster.world.count_rare("decode"));
+            let (at, before) = (scene.group().await.at(), cluster.world.count_rare(Cue::Decode));
             let next = protocol::cluster::NewEpoch { at, silent: Seats::default(), blocking: false };
             cluster.service().call(next).await.expect("it is up");
             sleep(SECOND * 5).await;
-            assert_eq!(cluster.world.count_rare("decode") - before, 3);
+            assert_eq!(cluster.world.count_rare(Cue::Decode) - before, 3);
             Ok(())
         });
     }

@@ -1,5 +1,6 @@
 //! Several disks of one group go back in time at once. The service's floors show each of them to be old.
 
+use cue::Cue;
 use futures::future::{join, join_all};
 use protocol::cluster::{AcceptDisks, AcceptLosses};
 use simhost::{Dice, Latency, Node, Spoil};
@@ -11,7 +12,7 @@ use crate::workload::{Worker, Workload};
 use crate::{Failure, Plan};
 
 /// The rare path that a server takes when it finds that its disk is old.
-pub(crate) const FOUND_OLD: &str = "disk below its floor";
+pub(crate) const FOUND_OLD: Cue = Cue::DiskBelowItsFloor;
 /// A heartbeat and a commit take less than this.
 const FLOOR_LAG: std::time::Duration = std::time::Duration::from_secs(3);
 
@@ -279,7 +280,7 @@ mod tests {
     fn floors_are_committed_once_a_second_at_most_and_never_while_the_cluster_is_idle() {
         passes(1, plan("8+2", 13), async |cluster, workload| {
             let (writer, _, _) = share_a_file(cluster, workload).await;
-            let commits = || cluster.world.count_rare("floors raised");
+            let commits = || cluster.world.count_rare(Cue::FloorsRaised);
             let at_first = commits();
             for _ in 0..100 {
                 join(writer.write(0, cluster.plan.span), sleep(SECOND / 10)).await;
@@ -458,7 +459,7 @@ mod tests {
         for code in ["2+2", "4+2", "2+1"] {
             passes(1, plan(code, 9), async |cluster, workload| {
                 let (writer, _, all) = share_a_file(cluster, workload).await;
-                let deliveries = || cluster.world.count_rare("positions delivered for a sync");
+                let deliveries = || cluster.world.count_rare(Cue::PositionsDeliveredForASync);
                 let save = async |offset| {
                     writer.write(offset, 100).await.expect("enough are up");
                     let sync = writer.open.as_ref().expect("it is open").sync();

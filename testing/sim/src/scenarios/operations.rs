@@ -9,6 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use client::namespace::trash::{DiscardTrash, ListTrash, RestoreTrash, SetTrash, TrashEntry};
 use client::namespace::{Access, Cookie, OpenOptions, Place, ROOT, Recode, Refusal};
 use client::{Client, Error, Handle};
+use cue::Cue;
 use layout::Code;
 use protocol::FileId;
 use protocol::cluster::{AddCode, CodeError, RemoveCode, Retirement, SetCode};
@@ -309,7 +310,7 @@ impl Site<'_> {
         let is_due = |number: &usize| self.files[*number].1 != Fate::GivenUp && !found.contains(number);
         let missing = Vec::from_iter((0..self.files.len()).filter(is_due));
         if !unreadable.is_empty() {
-            tracing::debug!(rare = "files lost beyond the code", ?unreadable);
+            tracing::debug!(rare = Cue::FilesLostBeyondTheCode.text(), ?unreadable);
         }
         let walked = (entries.len() + report.removed.len()) as u64;
         let agrees = named.iter().eq(unreadable.keys()) && report.files + report.trashed_files == walked;
@@ -371,7 +372,7 @@ fn restores_among_other_commands_lose_no_file_and_fsck_agrees_with_reading() {
     let damaged = (0..4).filter(|&seed| {
         let report = crate::simulate(seed, simhost::Tracing::Off, Plan::draw_operations);
         report.outcome.unwrap_or_else(|failure| panic!("seed {seed}: {failure}"));
-        report.rare.contains_key("files lost beyond the code")
+        report.rare.contains_key(&Cue::FilesLostBeyondTheCode)
     });
     assert!(damaged.count() > 0, "fsck had no file to name");
 }

@@ -6,6 +6,7 @@ use std::rc::Rc;
 
 use bytes::Bytes;
 use client::namespace::{Lock, LockFamily, LockMode};
+use cue::Cue;
 use protocol::Seats;
 use protocol::cluster::{FetchGroups, NewEpoch, Retire, Retirement};
 use protocol::store::{CheckSettled, IfSettled, Learn};
@@ -60,7 +61,7 @@ impl<'a> Scene<'a> {
         let write = self.writer.write(range.start, range.end - range.start);
         let write = after_intent(self.cluster, &self.machine, write, cut);
         assert!(timeout(SECOND / 2, write).await.is_err(), "it reaches too few members");
-        assert!(self.cluster.world.count_rare("record sent after its intent") > 0);
+        assert!(self.cluster.world.count_rare(Cue::RecordSentAfterItsIntent) > 0);
         self.die();
     }
 
@@ -179,7 +180,7 @@ fn with_three_copies_a_dead_overwrite_outlives_its_only_holder() {
         scene.die_in_write(0..200, 1).await;
         set_paths(cluster, false, &scene.all[..2], &scene.all[2..3]);
         scene.all[1].power_off();
-        cluster.world.next_rare("inherited a header").await;
+        cluster.world.next_rare(Cue::InheritedAHeader).await;
         sleep(SECOND / 2).await;
         scene.destroy(0);
         set_paths(cluster, true, &scene.all[1..2], &scene.all[2..3]);
@@ -200,7 +201,7 @@ fn fragments_that_were_only_staged_never_take_effect_and_are_freed() {
             let saved = read().await.expect("all is well");
             scene.die_in_write(0..chunk, 0).await;
             sleep(SECOND * 120).await;
-            let freed = cluster.world.count_rare("freed an abandoned staged fragment");
+            let freed = cluster.world.count_rare(Cue::FreedAnAbandonedStagedFragment);
             assert_eq!(freed, cluster.plan.code.n() as u64);
             assert_eq!(read().await.expect("all is well"), saved);
             Ok(())
@@ -220,7 +221,7 @@ fn staged_fragments_are_freed_though_nothing_else_ends_their_epoch() {
         machine.reset_connections(1.0);
         all.iter().for_each(|server| cluster.world.mend(&machine, server));
         sleep(SECOND * 120).await;
-        assert_eq!(cluster.world.count_rare("freed an abandoned staged fragment"), 4);
+        assert_eq!(cluster.world.count_rare(Cue::FreedAnAbandonedStagedFragment), 4);
         writer.client.shutdown().await;
         Ok(())
     });
@@ -241,7 +242,7 @@ fn staged_fragments_are_freed_beside_a_silent_holder_only_once_their_record_can_
         machine.reset_connections(1.0);
         all[1..].iter().for_each(|server| cluster.world.mend(&machine, server));
         sleep(SECOND * 120).await;
-        assert_eq!(cluster.world.count_rare("freed an abandoned staged fragment"), 3);
+        assert_eq!(cluster.world.count_rare(Cue::FreedAnAbandonedStagedFragment), 3);
         cluster.daemons().iter().for_each(|daemon| daemon.node.power_off());
         cluster.scrap(&daemon(cluster, &all[1]));
         writer.client.shutdown().await;
@@ -347,8 +348,8 @@ fn a_record_that_a_fence_has_passed_by_is_dropped_beside_a_loss() {
 /// The same, but the power fails midway: when some members have sealed the file, when all have, or when the service has its note.
 #[test]
 fn a_record_is_decided_beside_a_loss_that_interrupts_its_fence() {
-    const NOTED: &str = "settlement committed";
-    for step in [None, Some("staged fragments sealed"), Some(NOTED)] {
+    const NOTED: Cue = Cue::SettlementCommitted;
+    for step in [None, Some(Cue::StagedFragmentsSealed), Some(NOTED)] {
         let plan = |dice: &Dice| Plan { grace: SECOND * 90, ..plan("2+2", 6)(dice) };
         passes(2, plan, async |cluster, workload| {
             let scene = Scene::set(cluster, workload, 500).await;
@@ -364,7 +365,7 @@ fn a_record_is_decided_beside_a_loss_that_interrupts_its_fence() {
             scene.destroy(1);
             sleep(SECOND * 240).await;
             worker.read(0, 500).await.expect("the saved bytes wait for an operator");
-            let fills = cluster.world.count_rare("settled by filling in");
+            let fills = cluster.world.count_rare(Cue::SettledByFillingIn);
             assert!(step != Some(NOTED) || fills == 0, "it was filled in against the service's note");
             Ok(())
         });

@@ -230,20 +230,21 @@ async fn write_within(writer: &Worker, limit: Duration) -> Result<(), Failure> {
 
 #[cfg(test)]
 mod tests {
+    use cue::Cue;
     use simhost::Tracing;
 
     use super::*;
     use crate::scenario::stage;
 
-    const RECALLED: &str = "read lease recalled";
+    const RECALLED: Cue = Cue::ReadLeaseRecalled;
 
     /// Each seed must pass, and one at least must take the rare path.
-    fn passes(path: &str, trouble: impl AsyncFn(&Cluster, &Workload) -> Result<(), Failure>) {
+    fn passes(path: Cue, trouble: impl AsyncFn(&Cluster, &Workload) -> Result<(), Failure>) {
         let reports = [0, 1, 2].map(|seed| stage(seed, Tracing::Off, plan, &trouble));
         for (seed, report) in reports.iter().enumerate() {
             assert!(report.outcome.is_ok(), "seed {seed}: {}", report.outcome.as_ref().err().unwrap());
         }
-        assert!(reports.iter().any(|report| report.rare.contains_key(path)), "never reached: {path}");
+        assert!(reports.iter().any(|report| report.rare.contains_key(&path)), "never reached: {path}");
     }
 
     #[test]
@@ -263,7 +264,7 @@ mod tests {
             Ok(())
         });
         assert!(report.outcome.is_ok(), "{}", report.outcome.as_ref().err().unwrap());
-        assert!(report.rare.contains_key(RECALLED));
+        assert!(report.rare.contains_key(&RECALLED));
     }
 
     #[test]
@@ -272,7 +273,7 @@ mod tests {
             let plan = |dice: &Dice| Plan { trusts_clocks: false, ..plan(dice) };
             let report = stage(seed, Tracing::Off, plan, frozen_reader);
             assert!(report.outcome.is_ok(), "seed {seed}: {}", report.outcome.as_ref().err().unwrap());
-            assert!(report.rare.contains_key("read from read-ahead"), "seed {seed}");
+            assert!(report.rare.contains_key(&Cue::ReadFromReadAhead), "seed {seed}");
         }
     }
 
@@ -282,7 +283,7 @@ mod tests {
             let plan = |dice: &Dice| Plan { trusts_clocks: false, ..plan(dice) };
             let report = stage(seed, Tracing::Off, plan, frozen_beside_a_server);
             assert!(report.outcome.is_ok(), "seed {seed}: {}", report.outcome.as_ref().err().unwrap());
-            assert!(report.rare.contains_key("read from read-ahead"), "seed {seed}");
+            assert!(report.rare.contains_key(&Cue::ReadFromReadAhead), "seed {seed}");
         }
     }
 
@@ -297,7 +298,7 @@ mod tests {
             };
             let report = stage(seed, Tracing::Off, plan, frozen_beside_two_servers);
             assert!(report.outcome.is_ok(), "seed {seed}: {}", report.outcome.as_ref().err().unwrap());
-            assert!(report.rare.contains_key("read from read-ahead"), "seed {seed}");
+            assert!(report.rare.contains_key(&Cue::ReadFromReadAhead), "seed {seed}");
         }
     }
 
@@ -309,12 +310,12 @@ mod tests {
 
     #[test]
     fn a_reader_sees_its_own_write_which_does_not_wait() {
-        passes("read from read-ahead", own_write);
+        passes(Cue::ReadFromReadAhead, own_write);
     }
 
     #[test]
     fn no_lease_is_granted_on_bytes_that_are_being_recalled() {
-        passes("read lease denied", reader_during_a_recall);
+        passes(Cue::ReadLeaseDenied, reader_during_a_recall);
     }
 
     #[test]
@@ -333,7 +334,7 @@ mod tests {
 
     #[test]
     fn a_strided_reader_is_fetched_for_and_sees_a_write() {
-        passes("read from read-ahead", async |cluster, workload| {
+        passes(Cue::ReadFromReadAhead, async |cluster, workload| {
             let writer = writer_of_a_new_file(cluster, workload).await;
             let mut reader = Reader::new(cluster, workload, 0).await.worker;
             reader.create("a", false).await.expect("all is well");
@@ -392,7 +393,7 @@ mod tests {
                 write_into_a_band(cluster, workload, is_local).await
             });
             assert!(report.outcome.is_ok(), "seed {seed}: {}", report.outcome.as_ref().err().unwrap());
-            assert!(is_local || report.rare.contains_key(RECALLED), "seed {seed}");
+            assert!(is_local || report.rare.contains_key(&RECALLED), "seed {seed}");
         }
     }
 
@@ -420,13 +421,13 @@ mod tests {
         };
         let report = stage(0, Tracing::Off, |dice| Plan { unit: 4096, chunk: 4 << 20, ..plan(dice) }, scene);
         assert!(report.outcome.is_ok(), "{}", report.outcome.as_ref().err().unwrap());
-        assert!(report.rare["read from read-ahead"] >= 12);
+        assert!(report.rare[&Cue::ReadFromReadAhead] >= 12);
     }
 
     /// The last descriptor reads while its node is cut off.
     #[test]
     fn descriptors_of_one_node_share_the_bytes_that_two_of_them_have_read() {
-        passes("read from read-ahead", async |cluster, workload| {
+        passes(Cue::ReadFromReadAhead, async |cluster, workload| {
             writer_of_a_new_file(cluster, workload).await;
             let Reader { worker, machine } = Reader::new(cluster, workload, 0).await;
             let (client, mut files, mut seen) = (&worker.client, Vec::new(), Vec::new());
@@ -471,6 +472,6 @@ mod tests {
 
     #[test]
     fn readers_cannot_starve_a_writer() {
-        passes("read lease denied", one_reader_after_another);
+        passes(Cue::ReadLeaseDenied, one_reader_after_another);
     }
 }

@@ -3,6 +3,7 @@
 //! A seed's run changes with any change to the code, so each of these stages its bug's conditions instead.
 //! All end in the same calm, with the same demands, as any seed.
 
+use cue::Cue;
 use futures::future::{join, join_all};
 use protocol::cluster::{FetchGroups, NewEpoch};
 use protocol::namespace::{Permissions, ROOT};
@@ -28,7 +29,7 @@ pub(crate) fn passes_without_relays(
 ) {
     let seeds = std::env::var("SEEDS").map_or(seeds, |seeds| seeds.parse().expect("a number of seeds"));
     for seed in 0..seeds {
-        if pass_seed(seed, &plan, &trouble).rare.get(FOUND_OLD) == Some(&1) {
+        if pass_seed(seed, &plan, &trouble).rare.get(&FOUND_OLD) == Some(&1) {
             with_old_disks_unnoticed(|| drop(pass_seed(seed, &plan, &trouble)));
         }
     }
@@ -169,7 +170,7 @@ fn a_metadata_nodes_voter_that_is_damaged_while_it_runs_is_replaced() {
             }
             victim.fail_writes(0.0);
             sleep(SECOND * 90).await;
-            assert_eq!(cluster.world.count_rare("damaged voter set aside"), 1);
+            assert_eq!(cluster.world.count_rare(Cue::DamagedVoterSetAside), 1);
             Ok(())
         },
     );
@@ -202,9 +203,9 @@ fn a_power_cut_that_spoils_the_end_of_every_log_and_every_index_header_loses_not
                 }
             }
             sleep(SECOND * 5).await;
-            assert!(cluster.world.count_rare("index rebuilt") >= 10);
+            assert!(cluster.world.count_rare(Cue::IndexRebuilt) >= 10);
             assert_eq!(
-                ["log salvaged", "damaged voter set aside"].map(|it| cluster.world.count_rare(it)),
+                [Cue::LogSalvaged, Cue::DamagedVoterSetAside].map(|it| cluster.world.count_rare(it)),
                 [0, 0]
             );
             Ok(())
@@ -246,7 +247,7 @@ fn a_record_that_many_writes_and_a_truncate_cover_together_is_reclaimed() {
         sleep(SECOND * 60).await;
         let (file, client) = (worker.open.as_ref().expect("it is open").id(), &worker.client);
         inspection::inspect_file(cluster, client, file).await?;
-        assert_ne!(cluster.world.count_rare("reclaimed in the background"), 0);
+        assert_ne!(cluster.world.count_rare(Cue::ReclaimedInTheBackground), 0);
         Ok(())
     });
 }
@@ -283,10 +284,10 @@ fn a_record_that_only_a_lost_former_could_have_completed_is_dropped() {
             abandon_an_unstaged_write(cluster, workload, &servers[3..]).await;
             servers[5].pause();
             servers[4].wipe();
-            drop(timeout(SECOND * 30, world.next_rare("settled by filling in")).await);
+            drop(timeout(SECOND * 30, world.next_rare(Cue::SettledByFillingIn)).await);
             servers[5].resume();
             inspection::await_health(cluster).await?;
-            assert_ne!(world.count_rare("new epoch to decide afresh"), 0);
+            assert_ne!(world.count_rare(Cue::NewEpochToDecideAfresh), 0);
             Ok(())
         },
     );
@@ -373,11 +374,11 @@ fn a_dropped_record_does_not_keep_coming_back_from_a_former_whose_own_former_is_
             first[2].kill();
             sleep(SECOND * 3).await;
             cluster.add(Role::Store);
-            let middle = world.next_rare("inherited a header").await.expect("a server logs that");
+            let middle = world.next_rare(Cue::InheritedAHeader).await.expect("a server logs that");
             sleep(SECOND / 10).await;
             middle.pause();
             cluster.add(Role::Store);
-            world.next_rare("replace").await;
+            world.next_rare(Cue::Replace).await;
             middle.resume();
             Ok(())
         },
@@ -398,15 +399,15 @@ fn a_successor_that_cannot_catch_up_reads_its_formers_shard_only_once() {
             let id = worker.open.as_ref().expect("it is open").file().layout().first_group();
             traps::set_paths(cluster, false, &all[4..], &all[1..3]);
             all[0].pause();
-            world.next_rare("replace").await;
+            world.next_rare(Cue::Replace).await;
             all[0].resume();
-            world.next_rare("took over from a former").await;
+            world.next_rare(Cue::TookOverFromAFormer).await;
             sleep(SECOND * 20).await;
 
             let groups = cluster.service().call(FetchGroups(vec![id])).await.expect("the service is up");
             let request = NewEpoch { at: groups[0].at(), silent: Default::default(), blocking: false };
             cluster.service().call(request).await.expect("the service is up");
-            assert!(timeout(SECOND * 20, world.next_rare("took over from a former")).await.is_err());
+            assert!(timeout(SECOND * 20, world.next_rare(Cue::TookOverFromAFormer)).await.is_err());
             traps::set_paths(cluster, true, &all[4..], &all[1..3]);
             Ok(())
         },
@@ -452,7 +453,7 @@ fn two_servers_lost_in_the_middle_of_a_compaction_lose_nothing() {
         for offset in 0..40 {
             worker.write(offset, 1).await.expect("all is well");
         }
-        let compactor = cluster.world.next_rare("compaction sent").await.expect("a server logs that");
+        let compactor = cluster.world.next_rare(Cue::CompactionSent).await.expect("a server logs that");
         // Three of the four that survive get the record: too few to decode, too many to call it absent.
         let others: Vec<_> = servers(cluster).into_iter().filter(|server| *server != compactor).collect();
         others[4..].iter().for_each(|unreached| cluster.world.cut(&compactor, unreached));
@@ -476,7 +477,7 @@ fn a_former_can_follow_its_lost_successor_though_records_await_a_third_member() 
             let (world, servers) = (&cluster.world, servers(cluster));
             abandon_a_write(cluster, workload, &servers[..1]).await;
             servers[0].pause();
-            world.next_rare("replace").await;
+            world.next_rare(Cue::Replace).await;
             cluster.scrap(&cluster.with_role(Role::Store)[world.dice().range(1..4)]);
             servers[0].resume();
             Ok(())
@@ -494,7 +495,7 @@ fn a_former_can_follow_its_lost_successor_though_another_member_has_restarted() 
             cluster.has_operator.set(true);
             fill(workload).await;
             servers[0].pause();
-            world.next_rare("replace").await;
+            world.next_rare(Cue::Replace).await;
             cluster.scrap(&cluster.with_role(Role::Store)[1]);
             servers[2].kill();
             servers[0].resume();
@@ -510,11 +511,11 @@ fn a_former_that_never_heard_of_its_seat_passes_its_successor_on() {
         let world = &cluster.world;
         fill(workload).await;
         cluster.add(Role::Store);
-        world.next_rare("move").await;
+        world.next_rare(Cue::Move).await;
         let newcomer = servers(cluster).pop().expect("there are six");
         newcomer.kill();
         let away = async {
-            world.next_rare("replace").await;
+            world.next_rare(Cue::Replace).await;
             cluster.scrap(&cluster.with_role(Role::Store)[world.dice().range(0..5)]);
         };
         join(cluster.hold_down(&cluster.with_role(Role::Store)[5], SECOND * 8), away).await;
@@ -531,9 +532,9 @@ fn a_replacement_that_loses_power_as_its_former_is_let_go_is_not_fenced_for_ever
             let (world, old) = (&cluster.world, cluster.with_role(Role::Store));
             cluster.add(Role::Store);
             let newcomer = servers(cluster).pop().expect("there are four");
-            world.next_rare("move").await;
+            world.next_rare(Cue::Move).await;
             newcomer.set_disk_latency(Latency { usual: 2000, ..Latency::QUICK });
-            world.next_rare("formers released").await;
+            world.next_rare(Cue::FormersReleased).await;
             newcomer.power_off();
             cluster.scrap(&old[world.dice().range(0..3)]);
             Ok(())
@@ -551,7 +552,7 @@ fn no_group_is_born_on_a_server_that_could_still_forget_that_it_registered() {
             let old = cluster.with_role(Role::Store);
             cluster.add(Role::Store);
             let newcomer = servers(cluster).pop().expect("there are four");
-            cluster.world.next_rare("registration").await;
+            cluster.world.next_rare(Cue::Registration).await;
             newcomer.pause();
             sleep(SECOND * 2).await;
             cluster.scrap(&old[0]);
@@ -621,7 +622,7 @@ fn a_disk_that_went_back_once_is_not_called_old_at_its_next_restart() {
 
             victim.restore(image);
             sleep(SECOND * 60).await;
-            let count = || cluster.world.count_rare("disk went back") + cluster.world.count_rare(FOUND_OLD);
+            let count = || cluster.world.count_rare(Cue::DiskWentBack) + cluster.world.count_rare(FOUND_OLD);
             let accusations = count();
             assert!(accusations > 0);
             victim.kill();
@@ -641,7 +642,7 @@ fn a_write_that_waits_for_the_leases_of_a_moved_seat_outlasts_a_short_deadline()
         let mut worker = workload.worker(cluster).await;
         worker.create("a", false).await.expect("all is well");
         cluster.add(Role::Store);
-        cluster.world.next_rare("fence lifted").await;
+        cluster.world.next_rare(Cue::FenceLifted).await;
         let written = worker.write(0, cluster.plan.span).await;
         written.ok_or_else(|| Failure::Error("a write failed, with no fault".into()))
     });

@@ -3,6 +3,7 @@
 
 use std::rc::Rc;
 
+use cue::Cue;
 use futures::future::{join, join_all};
 use protocol::ServerId;
 use protocol::cluster::{DrainError, FetchGroups, Retire, Retirement};
@@ -575,10 +576,10 @@ fn a_server_that_comes_back_keeps_its_shard_until_the_group_is_whole() {
         all[0].power_off();
         let outage = async {
             sleep(SECOND * 100).await;
-            let freed_before = cluster.world.count_rare("seat given up");
+            let freed_before = cluster.world.count_rare(Cue::SeatGivenUp);
             all[1].power_off();
             cluster.hold_down(&absentee, SECOND * 50).await;
-            let freed = cluster.world.count_rare("seat given up") - freed_before;
+            let freed = cluster.world.count_rare(Cue::SeatGivenUp) - freed_before;
             assert!(freed < held, "it has freed all its shards, though a member of one group is down");
         };
         join(cluster.hold_down(&returner, SECOND * 120), outage).await;
@@ -741,7 +742,7 @@ fn at_three_copies_a_successor_that_was_cut_off_is_unfenced_though_another_membe
         let (former, successor) = (row(cluster, &all[0]).await.id, &all[3..]);
 
         all[0].pause();
-        cluster.world.next_rare("replace").await;
+        cluster.world.next_rare(Cue::Replace).await;
         set_paths(cluster, false, successor, &all[..3]);
         all[0].resume();
         sleep(SECOND * 5).await;

@@ -4,6 +4,7 @@
 use std::collections::BTreeSet;
 
 use client::namespace::OpenOptions;
+use cue::Cue;
 use protocol::FileId;
 use simhost::{Dice, Image};
 use tokio::time::sleep;
@@ -53,7 +54,7 @@ pub(crate) async fn take_backup(cluster: &Cluster) -> Option<Vec<u8>> {
 
 /// Stops a daemon, runs `stripeline recover --from` on its directory, and starts it again.
 pub(crate) async fn recover(cluster: &Cluster, daemon: &Daemon, backup: &[u8]) {
-    tracing::debug!(rare = "recovered from a backup", "recovers on {}", daemon.node.name());
+    tracing::debug!(rare = Cue::RecoveredFromABackup.text(), "recovers on {}", daemon.node.name());
     let work = async {
         daemon.node.power_off();
         // The disk is taken to a machine that no fault strikes.
@@ -145,7 +146,7 @@ fn a_destroyed_server_is_forced_out_after_a_restore_only_if_the_code_is_narrow()
             recover(cluster, &cluster.with_role(Role::Meta)[0], &backup).await;
             rewrite(cluster, workload).await?;
             inspection::await_health(cluster).await?;
-            assert_eq!(cluster.world.count_rare("awaited server removed"), removals, "at {code}");
+            assert_eq!(cluster.world.count_rare(Cue::AwaitedServerRemoved), removals, "at {code}");
             Ok(())
         });
     }

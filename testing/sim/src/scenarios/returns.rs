@@ -2,6 +2,7 @@
 
 use std::slice;
 
+use cue::Cue;
 use protocol::cluster::FetchGroups;
 use protocol::quorum::MemberState;
 use protocol::store::{Follow, Start};
@@ -104,7 +105,7 @@ pub(crate) async fn owner_never_hears_of_its_seat(
     let first = replace_owner(cluster, &worker, sleep(SECOND * 20)).await;
     let (id, owner) = (first.member(SEAT).server, [node_in(cluster, &first, SEAT)]);
     worker.write(0, cluster.plan.span).await.expect("the group is whole");
-    demand(cluster, "the owner's registration", cluster.world.next_rare("registration")).await?;
+    demand(cluster, "the owner's registration", cluster.world.next_rare(Cue::Registration)).await?;
     sleep(SECOND * 2).await;
     let mut rest = Vec::from_iter(cluster.daemons().iter().map(|it| it.node.clone()));
     rest.retain(|node| *node != owner[0]);
@@ -161,8 +162,8 @@ mod tests {
                 await_health(cluster).await?;
 
                 assert_eq!(seating(cluster).await, before);
-                assert_eq!(cluster.world.count_rare("move"), 0);
-                assert_eq!(cluster.world.count_rare("kept a fragment"), 1);
+                assert_eq!(cluster.world.count_rare(Cue::Move), 0);
+                assert_eq!(cluster.world.count_rare(Cue::KeptAFragment), 1);
                 assert_eq!(row(cluster, &owner).await.traffic.healed, u64::from(missed));
                 other.unlink("b").await.expect("all is well");
                 Ok(())
@@ -178,11 +179,11 @@ mod tests {
             let others = [1, 2, 3].map(|seat| node_in(cluster, &group, Seat(seat)));
             set_paths_among(cluster, false, &others);
             replace_owner(cluster, &worker, sleep(SECOND * 5)).await;
-            demand(cluster, "the owner's registration", cluster.world.next_rare("registration")).await?;
+            demand(cluster, "the owner's registration", cluster.world.next_rare(Cue::Registration)).await?;
             set_paths_among(cluster, true, &others);
             sleep(SECOND * 10).await;
             await_health(cluster).await?;
-            assert_eq!((seating(cluster).await, cluster.world.count_rare("healed a fragment")), (before, 0));
+            assert_eq!((seating(cluster).await, cluster.world.count_rare(Cue::HealedAFragment)), (before, 0));
             Ok(())
         });
     }
@@ -198,7 +199,7 @@ mod tests {
             futures::join!(away(&servers[0]), away(&servers[1]));
             sleep(SECOND * 10).await;
             await_health(cluster).await?;
-            assert_eq!((seating(cluster).await, cluster.world.count_rare("kept a fragment")), (before, 2));
+            assert_eq!((seating(cluster).await, cluster.world.count_rare(Cue::KeptAFragment)), (before, 2));
             Ok(())
         });
     }

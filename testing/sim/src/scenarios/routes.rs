@@ -3,6 +3,7 @@
 use std::slice;
 use std::sync::Arc;
 
+use cue::Cue;
 use simhost::{Dice, Node};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 use transport::{Link, Message, Relays, Service};
@@ -60,7 +61,7 @@ fn a_client_with_no_route_to_m_members_writes_through_others_and_status_names_th
                 worker.read(0, cluster.plan.span).await.expect("reads are relayed too");
                 sleep(SECOND).await;
             }
-            assert_eq!(cluster.world.count_rare("replace") + cluster.world.count_rare("move"), 0);
+            assert_eq!(cluster.world.count_rare(Cue::Replace) + cluster.world.count_rare(Cue::Move), 0);
 
             set_paths(cluster, true, slice::from_ref(&machine), cut_off);
             sleep(SECOND * 5).await;
@@ -119,7 +120,7 @@ fn a_server_that_is_paused_or_restarted_is_not_taken_for_a_broken_route() {
         servers[0].kill();
         cluster.hold_down_while(&props::daemon(cluster, &servers[0]), write_on()).await;
         write_on().await;
-        assert_eq!(cluster.world.count_rare("relayed"), 0);
+        assert_eq!(cluster.world.count_rare(Cue::Relayed), 0);
         Ok(())
     });
 }

@@ -180,6 +180,7 @@ pub(crate) async fn read_a_lost_write(cluster: &Cluster, workload: &Workload) ->
 #[cfg(test)]
 mod tests {
     use client::Error;
+    use cue::Cue;
     use protocol::cluster::DrainError;
     use protocol::serving::TERM;
     use tokio::time::timeout;
@@ -265,7 +266,7 @@ mod tests {
         for (code, servers) in [("5+4", 9), ("3+2", 5)] {
             passes(1, plan(code, servers, false), async |cluster, workload| {
                 let (worker, all) = write_a_file(cluster, workload).await;
-                let proofs = || cluster.world.count_rare("reader asks for proof of a serving lease");
+                let proofs = || cluster.world.count_rare(Cue::ReaderAsksForProofOfAServingLease);
                 worker.read(0, cluster.plan.span).await.expect("all is well");
                 assert_eq!(proofs(), 0);
                 let silent = &all[..cluster.plan.code.m()];
@@ -344,9 +345,9 @@ mod tests {
             for server in ids {
                 assert_eq!(retire(cluster, server, Retirement::Force).await, Ok(()));
             }
-            let leases = cluster.world.count_rare("serving lease from peers");
+            let leases = cluster.world.count_rare(Cue::ServingLeaseFromPeers);
             assert!(reader.read(0, 16).await.is_none(), "the island still serves");
-            assert_eq!(cluster.world.count_rare("serving lease from peers"), leases);
+            assert_eq!(cluster.world.count_rare(Cue::ServingLeaseFromPeers), leases);
             set_paths(cluster, true, &[&all[..3], &machine].concat(), &others);
             accept_losses(cluster).await;
             Ok(())
@@ -366,7 +367,7 @@ mod tests {
             let refusal = DrainError::Minority { up: 16 - count, needed: 8, all: 16 };
             assert_eq!(retire(cluster, leaver, Retirement::Force).await, Err(refusal));
             assert!(status(cluster).await.findings.iter().any(|it| it.contains("stripeline salvage")));
-            assert!(cluster.world.count_rare("serving lease from peers") > 0);
+            assert!(cluster.world.count_rare(Cue::ServingLeaseFromPeers) > 0);
             island.read_and_rejoin().await;
             Ok(())
         });
@@ -376,7 +377,7 @@ mod tests {
     fn no_write_waits_for_a_lease_in_an_outage_of_the_service_and_no_peer_is_asked_before_it() {
         passes(2, plan("2+2", 20, true), async |cluster, workload| {
             let (worker, all) = write_a_file(cluster, workload).await;
-            assert_eq!(cluster.world.count_rare("serving lease from peers"), 0);
+            assert_eq!(cluster.world.count_rare(Cue::ServingLeaseFromPeers), 0);
             let voters = status(cluster).await.voters;
             let is_spare = |node: &Node| !all[..4].contains(node);
             let mut silent = cluster.daemons();
@@ -387,7 +388,7 @@ mod tests {
                 assert_eq!(timeout(SECOND / 2, calls).await, Ok(Some(())));
                 sleep(SECOND).await;
             }
-            assert!(cluster.world.count_rare("serving lease from peers") > 0, "the service was up");
+            assert!(cluster.world.count_rare(Cue::ServingLeaseFromPeers) > 0, "the service was up");
             silent.iter().for_each(|it| it.node.resume());
             Ok(())
         });

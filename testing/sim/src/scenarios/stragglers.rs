@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use checker::Call;
 use client::namespace::{OpenOptions, Permissions, ROOT, Striping};
+use cue::Cue;
 use futures::FutureExt;
 use futures::future::join;
 use protocol::watch::SERVER_TERM;
@@ -79,7 +80,7 @@ fn a_write_that_needs_a_slow_server_does_not_wait_behind_its_backlog() {
             worker.write(0, 100).await.expect("one server can be spared");
             sleep(SECOND / 50).await;
         }
-        assert!(cluster.world.count_rare("deferred a fragment") > 100);
+        assert!(cluster.world.count_rare(Cue::DeferredAFragment) > 100);
         servers[1].pause();
         for _ in 0..8 {
             let began = Instant::now();
@@ -115,7 +116,7 @@ fn a_write_does_not_wait_for_a_member_that_stops_between_its_rounds() {
                 sleep(SECOND / 50).await;
             }
             let stop = async {
-                cluster.world.next_rare("record sent after its intent").await;
+                cluster.world.next_rare(Cue::RecordSentAfterItsIntent).await;
                 members[1].pause();
             };
             let ((), took) = join(stop, client::without_offers(time(100))).await;
@@ -156,7 +157,7 @@ fn a_deferred_fragment_that_has_gone_to_be_staged_is_not_sent_again() {
             assert!(most <= Some(2), "a server was sent {most:?} fragments of two writes");
             before = received;
         }
-        assert!(cluster.world.count_rare("deferred fragment needed") > 0);
+        assert!(cluster.world.count_rare(Cue::DeferredFragmentNeeded) > 0);
         servers[..2].iter().for_each(|server| server.set_link_latency(None));
         Ok(())
     });
@@ -188,7 +189,8 @@ fn a_server_is_spared_writes_only_once_it_has_lagged_for_long_and_until_it_recov
     passes(4, plan, async |cluster, workload| {
         let (victim, mut worker) = (&servers(cluster)[0], workload.worker(cluster).await);
         worker.create("a", false).await.expect("all is well");
-        let count = || ["deferred a fragment", "skipped a member"].map(|path| cluster.world.count_rare(path));
+        let count =
+            || [Cue::DeferredAFragment, Cue::SkippedAMember].map(|path| cluster.world.count_rare(path));
         let deferrals_and_skips_within = async |time| {
             let (before, end) = (count(), Instant::now() + time);
             while Instant::now() < end {
@@ -257,10 +259,10 @@ fn what_one_more_loss_would_destroy_is_healed_first() {
         paths().for_each(|(from, to)| world.mend(from, to));
 
         let halfway = async {
-            while world.count_rare("healed a fragment") < MANY {
-                world.next_rare("healed a fragment").await;
+            while world.count_rare(Cue::HealedAFragment) < MANY {
+                world.next_rare(Cue::HealedAFragment).await;
             }
-            assert!(world.count_rare("rescued a record") >= FEW);
+            assert!(world.count_rare(Cue::RescuedARecord) >= FEW);
         };
         join(cluster.hold_down(&cluster.with_role(Role::Store)[4], SECOND * 10), halfway).await;
         Ok(())
@@ -280,7 +282,10 @@ fn a_holder_that_is_only_late_calls_for_no_rescue() {
             worker.write(0, 40 * u64::from(cluster.plan.chunk)).await.expect("one can be spared");
             servers[1].set_link_latency(Some(Latency { usual: 1000, ..Latency::QUICK }));
             sleep(SECOND * 20).await;
-            assert_eq!(["healed a fragment", "rescued a record"].map(|path| world.count_rare(path)), [40, 0]);
+            assert_eq!(
+                [Cue::HealedAFragment, Cue::RescuedARecord].map(|path| world.count_rare(path)),
+                [40, 0]
+            );
             servers[1].set_link_latency(None);
             world.mend(&world.node("admin"), &servers[0]);
             Ok(())
@@ -304,7 +309,7 @@ fn healing_asks_nothing_of_a_peer_that_has_long_been_silent() {
             world.cut(&writer, &servers[0]);
             worker.write(0, 40 * u64::from(cluster.plan.chunk)).await.expect("two can be spared");
             sleep(SECOND * 7).await;
-            assert_eq!(world.count_rare("healed a fragment"), 40);
+            assert_eq!(world.count_rare(Cue::HealedAFragment), 40);
             world.mend(&writer, &servers[0]);
             servers[4].resume();
             Ok(())
@@ -324,9 +329,9 @@ fn no_compaction_begins_while_a_member_stays_silent() {
             worker.write(offset, 1).await.expect("one server can be spared");
         }
         sleep(SECOND * 30).await;
-        assert_eq!(cluster.world.count_rare("floor set"), 0);
+        assert_eq!(cluster.world.count_rare(Cue::FloorSet), 0);
         victim.resume();
-        timeout(SECOND * 15, cluster.world.next_rare("compaction")).await.expect("it is seen to be back");
+        timeout(SECOND * 15, cluster.world.next_rare(Cue::Compaction)).await.expect("it is seen to be back");
         Ok(())
     });
 }
@@ -381,9 +386,9 @@ fn in_a_busy_group_one_member_counts_the_holders_of_a_record_whose_mark_is_late(
             servers(cluster).iter().for_each(|server| cluster.world.cut(&machine, server));
         };
         join(load, death).await;
-        assert_eq!(cluster.world.count_rare("marked by counting"), 1);
+        assert_eq!(cluster.world.count_rare(Cue::MarkedByCounting), 1);
         sleep(SECOND * 5).await;
-        assert_eq!(cluster.world.count_rare("marked by counting"), 1, "the others have been sent the mark");
+        assert_eq!(cluster.world.count_rare(Cue::MarkedByCounting), 1, "the others have been sent the mark");
         servers(cluster).iter().for_each(|server| cluster.world.mend(&machine, server));
         Ok(())
     });

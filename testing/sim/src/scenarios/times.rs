@@ -121,6 +121,7 @@ pub(crate) async fn nodes_with_wrong_clocks_take_turns(
 
 #[cfg(test)]
 mod tests {
+    use cue::Cue;
     use simhost::Tracing;
 
     use super::*;
@@ -210,7 +211,7 @@ mod tests {
                 let writer = Client::connect(&host, &meta, cluster.key.clone(), options).await.unwrap();
                 let file = writer.open(id).await.unwrap();
                 sleep(SECOND * 5).await;
-                let sent = || cluster.world.count_rare("fragments sent to be staged");
+                let sent = || cluster.world.count_rare(Cue::FragmentsSentToBeStaged);
                 let before = sent();
                 file.write(0, b"x").await.unwrap();
                 assert_eq!(sent(), before, "the write is buffered");
@@ -266,14 +267,14 @@ mod tests {
             for (name, error) in [("a", -3), ("b", 0), ("c", 3), ("wrong", HOUR_MILLIS)] {
                 files.push(scene.open(cluster, workload, name, error).await);
             }
-            let before = cluster.world.count_rare("write stamped again");
+            let before = cluster.world.count_rare(Cue::WriteStampedAgain);
             let write = async |(nth, file): (u64, &Handle)| {
                 for step in 0..50 {
                     file.write_through(step * 4 + nth, b"x").await.unwrap();
                 }
             };
             futures::future::join_all((0..).zip(&files).map(write)).await;
-            assert_eq!(cluster.world.count_rare("write stamped again") - before, 1);
+            assert_eq!(cluster.world.count_rare(Cue::WriteStampedAgain) - before, 1);
             scene.end().await
         });
     }

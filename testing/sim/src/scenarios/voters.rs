@@ -3,6 +3,7 @@
 use std::rc::Rc;
 use std::time::Duration;
 
+use cue::Cue;
 use futures::future::{join, join_all};
 use simhost::{Dice, Node};
 use tokio::time::sleep;
@@ -29,7 +30,7 @@ pub(crate) async fn roll_back(cluster: &Cluster, dice: &Dice, old_disks: usize, 
     // Clients still reach the absent voters, or few writes could return.
     let nodes =
         |daemons: &[Rc<Daemon>]| -> Vec<Node> { daemons.iter().map(|daemon| daemon.node.clone()).collect() };
-    tracing::debug!(rare = "old disk aimed at a voter", "rolls back {:?}", nodes(forgetful));
+    tracing::debug!(rare = Cue::OldDiskAimedAtAVoter.text(), "rolls back {:?}", nodes(forgetful));
     let images: Vec<_> = forgetful.iter().map(|voter| voter.node.snapshot()).collect();
     set_paths(cluster, false, &nodes(absent), &nodes(&daemons));
     join(work(), sleep(dice.millis(100..=6000))).await;

@@ -1,5 +1,6 @@
 //! Files that grow into groups which their earlier truncates have not reached. The checker judges the calls.
 
+use cue::Cue;
 use futures::future::join;
 use simhost::Dice;
 
@@ -29,7 +30,7 @@ pub(crate) async fn widen_around_truncates(cluster: &Cluster, workload: &Workloa
     look().await;
 
     let under_the_bar = async {
-        cluster.world.next_rare("bar complete").await;
+        cluster.world.next_rare(Cue::BarComplete).await;
         writer.write(200, 10).await
     };
     assert_eq!(join(under_the_bar, other.truncate(0)).await, (Some(()), Some(())));

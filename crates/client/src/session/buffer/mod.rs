@@ -32,6 +32,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
+use cue::Cue;
 use parking_lot::Mutex;
 use protocol::namespace::Refusal;
 use protocol::{Generation, Timestamp};
@@ -264,7 +265,10 @@ impl Buffer {
         state.lapsed = state.accepted;
         let has_unsent = !state.runs.waiting.is_empty();
         if has_unsent {
-            tracing::warn!(rare = "buffer lost with its lease", "buffered writes were lost with the lease");
+            tracing::warn!(
+                rare = Cue::BufferLostWithItsLease.text(),
+                "buffered writes were lost with the lease"
+            );
             state.fail(Some(Refusal::Lapsed.into()), None);
             self.work.notify_one();
             self.progress.notify_waiters();

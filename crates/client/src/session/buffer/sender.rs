@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use cue::Cue;
 use futures::future::{BoxFuture, ready};
 use layout::Layout;
 use parking_lot::Mutex;
@@ -122,7 +123,7 @@ impl Sender {
                 Err(_) => Err(Error::Unavailable),
             };
             if let Err(error) = &outcome {
-                tracing::warn!(rare = "buffered write failed", %error, file = %file.id(), offset, "buffered writes were lost");
+                tracing::warn!(rare = Cue::BufferedWriteFailed.text(), %error, file = %file.id(), offset, "buffered writes were lost");
             }
             // A fenced file is its successor's now, so other nodes need not doubt it.
             let is_missed = !matches!(outcome, Err(Error::Fenced));

@@ -4,6 +4,7 @@ use std::collections::btree_map::Entry;
 use std::time::Duration;
 
 use bytes::Bytes;
+use cue::Cue;
 use futures::FutureExt;
 use protocol::FileId;
 use protocol::namespace::{
@@ -95,7 +96,7 @@ impl Session {
             match wire::decode(&self.ask(caller, &request, origin.as_ref()).await?)
                 .map_err(MetaError::from)?
             {
-                Answer::<T>::Err(Refusal::Raced) => tracing::debug!(rare = "change sent again"),
+                Answer::<T>::Err(Refusal::Raced) => tracing::debug!(rare = Cue::ChangeSentAgain.text()),
                 Err(Refusal::UnknownGap) => lease.into_iter().for_each(|lease| self.note_lapse(lease)),
                 Err(Refusal::OverQuota { is_freeing })
                     if self.await_freeing(&mut over_quota_since, is_freeing).await =>

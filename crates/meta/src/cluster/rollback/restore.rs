@@ -20,6 +20,7 @@
 
 use std::collections::BTreeSet;
 
+use cue::Cue;
 use engine::{Error, Table, Tables};
 use layout::GroupId;
 use protocol::cluster::{GroupList, Register, Remind, Tombstone};
@@ -199,7 +200,7 @@ pub fn forget_hearsay(tables: &mut Tables) -> Result<(), Error> {
 
 /// Makes a server's descriptor the group's own, in an epoch after both that descriptor's and `own`.
 fn adopt(tables: &mut Tables, mut group: Group, own: Epoch) -> Result<(), Error> {
-    tracing::info!(rare = "group learnt", group = %group.id, "learnt a group's members from a storage server");
+    tracing::info!(rare = Cue::GroupLearnt.text(), group = %group.id, "learnt a group's members from a storage server");
     group.epoch = group.epoch.max(own).next().max(history::era(tables)?.first_epoch());
     group.unconfirmed = !is_confirmed(&group, history::era(tables)?);
     let address =

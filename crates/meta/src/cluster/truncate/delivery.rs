@@ -14,6 +14,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use cue::Cue;
 use engine::{Error, Tables};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
@@ -162,7 +163,7 @@ impl Service {
 
     /// Commits the lifts of these bars, unless truncates come first, and gives back the files.
     async fn lift(&self, bars: Vec<BarId>) -> Result<Vec<FileId>, NotLeader> {
-        tracing::debug!(rare = "bar lifted unused", ?bars);
+        tracing::debug!(rare = Cue::BarLiftedUnused.text(), ?bars);
         let files = bars.iter().map(|&(file, _)| file).collect();
         self.leader.propose(None, Command::LiftBars(bars)).await.map(|_| files)
     }
@@ -208,11 +209,11 @@ impl Service {
                         wider.push((file, generation, groups));
                         continue;
                     }
-                    tracing::debug!(rare = "bar complete", %file, %generation);
+                    tracing::debug!(rare = Cue::BarComplete.text(), %file, %generation);
                     self.bars.lock().note_complete(file, generation, Instant::now() + patience);
                 }
                 if !wider.is_empty() {
-                    tracing::debug!(rare = "bar widened", files = wider.len());
+                    tracing::debug!(rare = Cue::BarWidened.text(), files = wider.len());
                     self.leader.propose(None, Command::WidenBars(wider)).await?;
                 }
                 if parcel.has_cut() {
@@ -224,7 +225,7 @@ impl Service {
                 }
             }
             Err(error) => {
-                tracing::debug!(rare = "cut sent again", %error, files = parcel.steps.len());
+                tracing::debug!(rare = Cue::CutSentAgain.text(), %error, files = parcel.steps.len());
                 if !bars.is_empty() {
                     self.lift(bars.into_iter().map(|(file, generation, ..)| (file, generation)).collect())
                         .await?;
