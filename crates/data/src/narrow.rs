@@ -4,6 +4,7 @@
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
+use cue::Cue;
 use layout::{Code, Layout, Piece};
 use link::health::{Reading, Threshold};
 use parking_lot::Mutex;

@@ -50,7 +50,7 @@ impl Servers {
                 return Err(Error::Full);
             }
         }
-        tracing::debug!(rare = "write has waited for room", %group);
+        tracing::debug!(rare = Cue::WriteHasWaitedForRoom.text(), %group);
         Ok(())
     }
 }

@@ -10,6 +10,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
+use cue::Cue;
 use futures::future::select_ok;
 use futures::{FutureExt, TryFutureExt};
 use host::Host;
@@ -91,7 +92,7 @@ impl Proxy {
     pub async fn survey(&self, wanted: Survey) -> Result<Outline> {
         let Survey { file, groups } = &wanted;
         let survey = async {
-            tracing::debug!(rare = "survey by a proxy", %file);
+            tracing::debug!(rare = Cue::SurveyByAProxy.text(), %file);
             self.servers.fetch_unknown(&self.meta, groups).await?;
             let claims = ClaimsMet::default();
             let ask = || self.servers.outline_under(*file, groups, None, None, &claims);

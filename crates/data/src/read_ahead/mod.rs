@@ -25,6 +25,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
+use cue::Cue;
 use futures::FutureExt;
 use futures::future::{BoxFuture, ready};
 use host::{Task, expendable};

@@ -278,7 +278,7 @@ impl Fencing<'_> {
             if sabotaged(Sabotage::FenceNoWriters)
                 || self.cluster.deliver_token(file, &layout, width, token).await?
             {
-                tracing::info!(rare = "writers fenced", %file, %token, "fenced the writers whose leases have lapsed");
+                tracing::info!(rare = Cue::WritersFenced.text(), %file, %token, "fenced the writers whose leases have lapsed");
                 self.propose(None, Change::TokenComplete(file, token)).await?;
             }
         }

@@ -179,7 +179,7 @@ impl Member {
         if went_back
             && (self.standing == MemberState::Joining || self.standing == MemberState::Blank && self.heir)
         {
-            tracing::warn!(rare = "disk went back", group = %self.group.id, "this disk is older than it was");
+            tracing::warn!(rare = Cue::DiskWentBack.text(), group = %self.group.id, "this disk is older than it was");
             (self.standing, self.heir) = (MemberState::Blank, false);
             self.term.witnesses.clear();
             shard.set_trust(self.trust());

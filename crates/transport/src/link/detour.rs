@@ -6,6 +6,7 @@
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
+use cue::Cue;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use host::DialPriority;
@@ -70,7 +71,7 @@ impl Dialer {
             return Some(Route::Direct(direct));
         }
         tracing::warn!(
-            rare = "relayed",
+            rare = Cue::Relayed.text(),
             address = self.address,
             "no route to a node; going through a storage server"
         );
