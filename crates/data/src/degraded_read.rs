@@ -116,7 +116,7 @@ impl Gathering<'_> {
     async fn fetch_or_decode(&self, seat: Seat, blocks: Range<u32>) -> Option<Bytes> {
         let (stripe, mut have) = (&self.header.stripe, self.fetch_sources(seat, &blocks).await);
         have.remove(&seat).or_else(|| {
-            tracing::debug!(rare = "decode", %seat, header = ?self.header, sources = have.len());
+            tracing::debug!(rare = Cue::Decode.text(), %seat, header = ?self.header, sources = have.len());
             let sources: Vec<_> = have.into_iter().collect();
             (sources.len() >= stripe.code.k()).then(|| stripe.rebuild(seat, blocks, &sources))
         })

@@ -65,7 +65,7 @@ impl Habits {
         let is_core_fit =
             || code.spares() == 0 || servers.roster(piece.group).is_ok_and(|it| it.small_code() != code);
         if is_narrow && code != code.core() && is_core_fit() {
-            tracing::debug!(rare = "narrow record", %code);
+            tracing::debug!(rare = Cue::NarrowRecord.text(), %code);
             return code.core();
         }
         code

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use cue::Cue;
 use protocol::quorum::{is_quorum, stops_writes};
 use protocol::room::{AskRoom, Room};
 use protocol::{Seat, Seats};

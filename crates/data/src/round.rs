@@ -236,7 +236,7 @@ impl<'a, C: Call<Request = Request>> Round<'a, C> {
     fn probe_in_turn(&mut self, seat: Seat) {
         let rest = self.servers.fit_to_deadline(PROBE_REST);
         let Some(turn) = self.roster.peer(seat).probe_turns.try_take(rest) else { return };
-        tracing::debug!(rare = "stuck round probes a server", group = %self.roster.group.id, ?seat);
+        tracing::debug!(rare = Cue::StuckRoundProbesAServer.text(), group = %self.roster.group.id, ?seat);
         let end_turn = move |reply: Reply<Learn>| {
             // A refusal is news, such as a later epoch, and other groups' rounds probably have some coming too.
             if matches!(reply, Err(RpcError::Refused(_))) {

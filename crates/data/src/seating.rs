@@ -8,6 +8,7 @@
 
 use std::time::Duration;
 
+use cue::Cue;
 use layout::Code;
 use link::health::Reading;
 use protocol::quorum::{has_core_majority, is_quorum, may_offer_outside_core};
@@ -87,7 +88,7 @@ impl Seating {
         let others = self.filled() - self.failed;
         let are_enough = others.len() >= self.code.filled() && has_core_majority(self.code, others);
         if self.filled().contains(seat) && (are_enough || self.call_up(others, self.failed).is_some()) {
-            tracing::debug!(rare = "spare seat in place of a failed one", %seat);
+            tracing::debug!(rare = Cue::SpareSeatInPlaceOfAFailedOne.text(), %seat);
             self.free.push(seat);
         }
     }
@@ -100,7 +101,7 @@ impl Seating {
             while (hopeful.len() < wanted || !has_core_majority(self.code, hopeful))
                 && let Some(seat) = self.call_up(hopeful, Seats::default())
             {
-                tracing::debug!(rare = "hedged to a spare seat", %seat);
+                tracing::debug!(rare = Cue::HedgedToASpareSeat.text(), %seat);
                 hopeful.insert(seat);
             }
         }

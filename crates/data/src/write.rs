@@ -335,7 +335,7 @@ impl Writer {
                 return Err(Error::UnknownGroup(draft.group));
             }
             if widened.is_none() && roster.calls_for_wide(draft.stripe.code) {
-                tracing::debug!(rare = "narrow record made wide", group = %draft.group);
+                tracing::debug!(rare = Cue::NarrowRecordMadeWide.text(), group = %draft.group);
                 widened =
                     Some(Box::new(Draft { turn: draft.turn.clone(), ..draft.recoded(roster.group.code) }));
             }

@@ -3,6 +3,7 @@
 
 use std::sync::Arc;
 
+use cue::Cue;
 use engine::{Growth, Payload, Prefetch};
 use futures::future::OptionFuture;
 use protocol::position::SignedPosition;
@@ -257,7 +258,7 @@ impl Server {
         // A compaction changes no byte, so it passes. So do writes that returned before the bar, under a claim.
         let passes_bars = header.is_compaction() || header.is_under_claim();
         if !passes_bars && shard.is_barred(header.file)? && !sabotaged(Sabotage::WriteUnderBar) {
-            tracing::debug!(rare = "write held back by a bar", file = %header.file);
+            tracing::debug!(rare = Cue::WriteHeldBackByABar.text(), file = %header.file);
             return Err(Refusal::Barred.into());
         }
         Ok(token)

@@ -199,7 +199,7 @@ impl Reader {
         }
         match bytes {
             Ok(bytes) => {
-                tracing::debug!(rare = "read from read-ahead");
+                tracing::debug!(rare = Cue::ReadFromReadAhead.text());
                 return Some(Ok(bytes));
             }
             // One lost packet can cause this, so the run goes on, and keeps the blocks that others keep the time for.

@@ -15,6 +15,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use cue::Cue;
 use engine::Tables;
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt};

@@ -2,6 +2,7 @@
 
 use client::namespace::{Credentials, EndRuns, JobRun, Refusal, RunRank};
 use client::{Error, Handle};
+use cue::Cue;
 use futures::future::try_join_all;
 use tokio::time::sleep;
 
@@ -39,7 +40,7 @@ fn an_ended_job_can_change_nothing_whoever_succeeds_it_and_its_neighbours_go_on(
         };
         let machine = site.world.node("old");
         futures::join!(machine.suspend(sleep(seconds(8))), succeed);
-        assert_eq!(site.world.count_rare("lease lapsed"), 0);
+        assert_eq!(site.world.count_rare(Cue::LeaseLapsed), 0);
         assert_fenced(&stale).await;
         old.assert_refused(&format!("{UNDOING}; save tmp; mkdir more")).await;
         shared.write(5, b"live").await.unwrap();
@@ -74,9 +75,9 @@ fn every_file_of_a_silent_node_is_fenced_and_each_only_once() {
         let create = |name| old.scope(old.client.create_path(name, Default::default()));
         let files = try_join_all(names.iter().map(String::as_str).map(create)).await.unwrap();
         assert_eq!(in_gap(site, other.ask(end_before(1, None))).await.unwrap(), 1100);
-        let fences = site.world.count_rare("writers fenced");
+        let fences = site.world.count_rare(Cue::WritersFenced);
         other.ask(end_before(1, None)).await.unwrap();
-        assert_eq!(site.world.count_rare("writers fenced"), fences);
+        assert_eq!(site.world.count_rare(Cue::WritersFenced), fences);
         for file in &files {
             assert_fenced(file).await;
         }

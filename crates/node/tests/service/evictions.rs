@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use client::namespace::{LEASE_TIME, Lock, LockFamily, LockMode, LockOwner, OpenOptions, ROOT};
 use client::{Buffering, Client, Error, File, Handle, MetaError, MetaLink, Options};
+use cue::Cue;
 use futures::future::{join, join_all};
 use protocol::ClientId;
 use protocol::cluster::FetchGroups;
@@ -338,6 +339,6 @@ fn a_dead_mounts_notice_passes_its_lock_on_at_once_and_its_delayed_write_does_no
         daemons.iter().for_each(|daemon| site.world.mend(&machine, daemon));
         sleep(LEASE_TIME).await;
         assert_eq!(new.read(0, 9).await.unwrap(), &b"newer"[..]);
-        assert_eq!(site.world.count_rare("client outlived its lease"), 0);
+        assert_eq!(site.world.count_rare(Cue::ClientOutlivedItsLease), 0);
     });
 }

@@ -2,6 +2,7 @@
 
 use client::namespace::{JobRun, LEASE_TIME, Process};
 use client::{Client, Error, Handle};
+use cue::Cue;
 use futures::FutureExt;
 use tokio::time::sleep;
 
@@ -88,7 +89,7 @@ fn a_rank_neither_waits_for_its_own_step_nor_fences_it_whoever_opened_the_file_f
         for lapses in 0..2 {
             let others = async {
                 late.act("save ckpt").await.unwrap();
-                assert_eq!(site.world.count_rare("lease lapsed"), lapses);
+                assert_eq!(site.world.count_rare(Cue::LeaseLapsed), lapses);
                 sleep(LEASE_TIME * 2).await;
                 late.act("save ckpt").await.unwrap();
             };
@@ -121,7 +122,7 @@ fn an_append_neither_waits_for_a_silent_writer_nor_fences_it() {
         let log = open_to_append(&old).await;
         let notes = async {
             drop(open_to_append(&Job::start(site, &other, None)).await);
-            assert_eq!(site.world.count_rare("lease lapsed"), 0);
+            assert_eq!(site.world.count_rare(Cue::LeaseLapsed), 0);
             sleep(LEASE_TIME * 2).await;
             open_to_append(&Job::start(site, &other, None)).await.append(b"waiting").await.unwrap();
         };

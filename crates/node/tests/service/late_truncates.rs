@@ -501,7 +501,7 @@ fn a_member_that_has_missed_only_the_end_of_a_bar_soon_takes_writes_again() {
         let scene = Scene::set(site).await;
         let deaf = site.world.node("s0");
         let miss_the_cut = async {
-            site.world.next_rare("bar complete").await;
+            site.world.next_rare(Cue::BarComplete).await;
             site.world.cut(&scene.leader, &deaf);
         };
         join(miss_the_cut, scene.empty(0)).await.1.unwrap();

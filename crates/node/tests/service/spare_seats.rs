@@ -3,6 +3,7 @@
 use std::cell::RefCell;
 
 use client::{Client, Stripes};
+use cue::Cue;
 use layout::Code;
 use protocol::cluster::{GetStatus, Traffic};
 use protocol::store::Lookup;
@@ -144,8 +145,8 @@ fn a_healthy_write_fills_the_first_seats_and_leaves_nothing_to_heal_or_to_count(
         assert_eq!(holders, [seats(0..FILLED); RECORDS]);
         let traffic = scene.traffic().await;
         assert_eq!((traffic.writes, traffic.healed), ((RECORDS * FILLED) as u64, 0));
-        assert_eq!(site.world.count_rare("excused from a record"), RECORDS as u64 * 4);
-        assert_eq!(site.world.count_rare("excused by counting"), 0);
+        assert_eq!(site.world.count_rare(Cue::ExcusedFromARecord), RECORDS as u64 * 4);
+        assert_eq!(site.world.count_rare(Cue::ExcusedByCounting), 0);
         assert!(scene.read_back(site, RECORD * RECORDS).await <= 110);
         scene.check().await;
     });
@@ -215,7 +216,7 @@ fn a_free_seat_heals_what_a_silent_server_and_a_dead_writer_have_left_short_with
         sleep(seconds(60)).await;
         assert_eq!(scene.holders().await[0].1, seats(0..FILLED + 1) - seats([silent]));
         assert_eq!(scene.traffic().await.healed, 1);
-        assert_eq!(site.world.count_rare("new epoch to settle"), 0);
+        assert_eq!(site.world.count_rare(Cue::NewEpochToSettle), 0);
         node.resume();
         scene.check().await;
     });

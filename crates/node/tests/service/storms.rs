@@ -2,6 +2,7 @@
 
 use client::namespace::OpenOptions;
 use client::{Client, MetaLink};
+use cue::Cue;
 use futures::future::join_all;
 use tokio::time::{sleep, timeout};
 
@@ -80,7 +81,7 @@ fn stuck_writes_share_their_probes() {
         let bytes = vec![1; 100_000];
         let mut writes = std::pin::pin!(join_all((0..32).map(|rank| file.write_all(rank * 200_000, &bytes))));
         assert!(timeout(seconds(6), &mut writes).await.is_err());
-        let probes = site.world.count_rare("stuck round probes a server");
+        let probes = site.world.count_rare(Cue::StuckRoundProbesAServer);
         assert!((1..=40).contains(&probes), "{probes} probes");
         paused.iter().for_each(|server| server.resume());
         writes.await.into_iter().for_each(|written| written.unwrap());

@@ -416,7 +416,7 @@ impl Shard<'_, '_> {
         let mut entry = self.take_from_earlier(entry)?;
         let is_freed = header.is_freed_by(self.shard_id.seat);
         if is_freed || is_excused && entry.blob().is_none() {
-            tracing::debug!(rare = "excused from a record", ?header);
+            tracing::debug!(rare = Cue::ExcusedFromARecord.text(), ?header);
             self.free_if_new(known.as_ref(), &entry);
             entry = Entry { fragment: None, damaged: None, lack: MissingReason::Excused, ..entry };
         }

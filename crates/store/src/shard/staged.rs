@@ -7,6 +7,7 @@
 
 use std::ops::RangeInclusive;
 
+use cue::Cue;
 use engine::{Blob, Tables};
 use protocol::{Epoch, FileId, Header, Sabotage, overlap, sabotaged};
 

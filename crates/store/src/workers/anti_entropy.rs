@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use cue::Cue;
 use futures::future::{join_all, join3};
 use protocol::cluster::TombstoneCursor;
 use protocol::quorum::{MemberState, Tally, awaits_acceptance, lifts_fence};
@@ -211,7 +212,7 @@ impl Member {
 
     fn try_unfence(&mut self, shard: &mut Shard) {
         if self.fenced && lifts_fence(self.group.code, self.term.unfenced) {
-            tracing::debug!(rare = "fence lifted", group = %self.group.id);
+            tracing::debug!(rare = Cue::FenceLifted.text(), group = %self.group.id);
             self.fenced = false;
             self.earlier_leases_end =
                 (!sabotaged(Sabotage::ForgetLeasesAtFence)).then(|| self.lease_horizon.extend());

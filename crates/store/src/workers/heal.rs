@@ -204,7 +204,7 @@ fn is_due(
         Duty::Heal => true,
         Duty::Wait => is_rescue,
         Duty::Excused => {
-            tracing::debug!(rare = "excused by counting", group = %context.group.id, ?header);
+            tracing::debug!(rare = Cue::ExcusedByCounting.text(), group = %context.group.id, ?header);
             context.step(|_, shard| shard.excuse(header)) == Ok(false)
         }
     }

@@ -2,6 +2,7 @@
 
 use client::Error;
 use client::namespace::LEASE_TIME;
+use cue::Cue;
 
 use super::*;
 
@@ -127,11 +128,11 @@ fn a_compaction_waits_for_a_claim_and_its_floor_keeps_no_flush_out() {
             churner.write(start, &pattern(0, start..start + MIB / 8)).await.unwrap();
         }
         sleep(seconds(12)).await;
-        assert!(site.world.count_rare("floor set") > 0);
-        assert_eq!(site.world.count_rare("compaction sent"), 0);
+        assert!(site.world.count_rare(Cue::FloorSet) > 0);
+        assert_eq!(site.world.count_rare(Cue::CompactionSent), 0);
         site.world.node("holder").resume();
         file.sync().await.unwrap();
-        site.world.next_rare("compaction").await;
+        site.world.next_rare(Cue::Compaction).await;
         assert_same(&churner.read(MIB / 4, MIB as usize / 4).await.unwrap(), &pattern(0, MIB / 4..MIB / 2));
     });
 }
