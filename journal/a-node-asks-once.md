@@ -19,7 +19,7 @@ Ranks that missed the same name already waited for the first. But they shared it
 |---|---|---|
 | Which answer may a rank share? | One whose request was sent after the rank's own request came. A burst then costs two round trips. | The request that is under way. It may predate a change that the rank knows of. |
 | The kernel holds the directory's lock through the lookup of `O_CREAT`, so those come one at a time. | The name comes from the directory's lease, which covers it even if the file has none. The attributes are those that the kernel has. Only for an `open`, of a file that is open for writing on the node. | The three below. |
-| Does an open measure the file? That waits behind other ranks' writes. | Not in the lookup of a file that is new to the kernel, and not at all for a write-only open beside the node's other writers. This came after the figures below. | Never for a write-only open. Its reply, with an old size, could make the kernel drop a reader's fresh one. |
+| Does an open measure the file? That waits behind other ranks' writes. | Not for a write-only open beside the node's other writers. This came after the figures below. Skipping it in the first lookup too was [undone](bugs/GB2-first-full-run-of-format-13.md). | Never for a write-only open. Its reply, with an old size, could make the kernel drop a reader's fresh one. |
 | Who opens? | The first rank of each user. The others wait for up to an eighth of the deadline. | A thirty-second, as readers had. That is under 2 s, so after an election every rank would commit its own open. |
 | Is a directory whose ctime has changed still in its place? | Its parent's lease says so. | A `Find`, which cost each create in a shared directory one more request. |
 

@@ -246,3 +246,21 @@ The same reader judged the mended excuses for refused holes, EX4's scenes and `-
 
 The judge had no excuse for a rename that is refused because its file may lack buffered writes, though the [semantics](../docs/SEMANTICS.md#buffered-writes) demand that refusal. No seed that CI runs had met it, until a new timer in each node shifted seed 287.
 There a client opened `c` and was killed, and another renamed `c` over `a` as the lease lapsed. The judge now excuses that error only if files are buffered, and a client that opened a file which could have that name has died or may have lost a write.
+
+A second reader, a model, found the refusal demanded but the excuse too wide: it never ended, and followed names through renames that had failed. It now stops where the name was last freed, by that reader's edit.
+It still ignores the rename's target, and counts openers that had closed. So it could hide a doubt that falls on the wrong file, though no wrong byte.
+
+## Other tests that changed with disk format 13
+
+The same reader went through every changed test.
+
+| Change | Verdict |
+|---|---|
+| N4's scene was deleted, since the packages turn leases off | Weaker. It has been restored, and the bug is open for other nodes. |
+| The README lists only the bugs that lose data or answer wrongly | Narrower. The manual's list is still checked whole. |
+| One drawn seed in twenty has spare seats | Those seeds have another workload. |
+| Nine configurations of a model of write leases were removed | Sound: that design was never built. |
+| PG13 must pass, and expects `ENOLCK` first | Stricter, but the manual now allows that error. |
+
+`fewer_than_k_servers_that_are_forced_out_…` then failed at 8+2 on seed 0. With other dice, its four cut-off servers were four of the eight voters, so the service rightly had no quorum, and the scene could force nothing.
+In just that case it now cuts off other members of the same core. Its limits and assertions are unchanged.

@@ -194,3 +194,23 @@ None of this was measured: it is arithmetic from the figures above, for 2,000 cl
 5. **A truncate** goes to 10,000 seats, and a layout lists 1,000 groups in each file's inode.
 
 The bytes themselves meet no shared limit: reads and writes touch only the ten servers of one group.
+
+## The reference checkpoint at `1b88fd9`
+
+**This was measured at `1b88fd9`,** before quotas, ACLs and the trash were added.
+
+512 ranks on 256 FUSE mounts each write 1 GiB + 13 bytes of one file, in 1 MiB calls at the default settings (16+4, encrypted, untrusted clocks). 384 ranks read it back.
+The 64 servers and 64 clients are virtual machines of 3 cores, whose network is a tunnel that uses those cores. They were the 128 of 142 that lost least time to their hosts, and the worst still lost 60%.
+Such machines differ severalfold from day to day, so compare only within this table.
+
+*With faults*, three servers' links are capped at 500 Mbit/s, and a fourth server is destroyed after about 25 s. Each row is one run, without link-time optimisation.
+A job's time is its slowest rank's. The median client's is in brackets, and for Stripeline is read from the machines' counters.
+
+| seconds | checkpoint | longest write | restart |
+|---|--:|--:|--:|
+| plain TCP, with parity's bytes for the checkpoint, in equal shares | 53 (51) | | 60 (36) |
+| `1b88fd9` | **138** (105) | 1.1 | 118 (42) |
+| `1b88fd9`, with faults | 145 (130) | 1.7 | 131 (65) |
+| `60e3e56`, the previous design | unfinished at 320 (280) | | not run |
+
+A fragment cost its server about 300 µs, and the starved servers probably set the pace ([what is known](reference-checkpoint.md)).

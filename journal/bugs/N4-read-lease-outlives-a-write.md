@@ -1,6 +1,6 @@
 # N4. A read lease stands after another node's write
 
-Status: fixed. [What no mount can do](#what-no-mount-can-do) is closed by [turning leases off](#the-package-turns-leases-off), so it remains on a node that has not done that.
+Status: open on a node with leases on. [What no mount can do](#what-no-mount-can-do) is closed by [turning leases off](#the-package-turns-leases-off).
 
 ## How it showed
 
@@ -63,4 +63,4 @@ The mount does not change the setting itself, and nor does a script of the packa
 The mirrors stay for those nodes.
 
 The setting is not per namespace, so no test changes it. `a_cluster_runs_from_the_…` checks that both packages have the file. Once, in a guest with Linux 6.1, `F_SETLEASE` succeeded before `sysctl -p` of that file and gave `EINVAL` after it.
-The scene that showed the bug took a read lease, paused its mount, rewrote the file from another node, and found `F_GETLEASE` unchanged.
+`known_bug_n4_…` takes a read lease, pauses its mount, rewrites the file from another node, and finds `F_GETLEASE` unchanged.

@@ -194,23 +194,34 @@ impl Excuses {
     pub(crate) fn cover_refused_rename(
         &self,
         history: &History,
-        from: &str,
+        (from, began): (&str, Duration),
         machines: &[Arc<str>],
         plan: &Plan,
     ) -> bool {
-        let mut names = BTreeSet::from([from]);
-        // Renames overlap, so their order is not known.
-        while let Some(earlier) = history.events().iter().find_map(|event| match &event.call {
-            Call::Rename { from, to } if names.contains(to.as_str()) && !names.contains(from.as_str()) => {
-                Some(from)
+        let (mut names, mut seen, mut opens) =
+            (vec![(from, began.as_nanos() as u64)], BTreeSet::new(), Vec::new());
+        while let Some((name, at)) = names.pop() {
+            // Whatever had the name before it was last freed is another file.
+            let frees = |it: &&Event| {
+                let takes_name = match &it.call {
+                    Call::Unlink { name: gone } => gone == name,
+                    Call::Rename { from, to } => from == name && to != name,
+                    _ => false,
+                };
+                takes_name && it.outcome == checker::Outcome::Done && it.end < at
+            };
+            let freed = history.events().iter().filter(frees).map(|it| it.start).max().unwrap_or(0);
+            for it in effective_since(history, Duration::from_nanos(freed)) {
+                match &it.call {
+                    Call::Create { name: opened, .. } if opened == name => opens.push(it),
+                    Call::Rename { from, to } if to == name && seen.insert((from, it.start)) => {
+                        names.push((from.as_str(), it.start));
+                    }
+                    _ => {}
+                }
             }
-            _ => None,
-        }) {
-            names.insert(earlier);
         }
-        let is_open =
-            |it: &&Event| matches!(&it.call, Call::Create { name, .. } if names.contains(name.as_str()));
-        plan.buffered && self.has_harmed_any(history.events().iter().filter(is_open), machines, plan)
+        plan.buffered && self.has_harmed_any(opens.into_iter(), machines, plan)
     }
 
     /// Whether a client may have opened the file, and then died or lost a write.
@@ -553,7 +564,12 @@ mod tests {
                 let plan = Plan { buffered, ..Plan::quiet(&world.dice().fork(), "2+2", 5) };
                 let excuses = Excuses::new(&world);
                 drop(excuses.disturb(Target::Client(harmed.into())));
-                excuses.cover_refused_rename(&history, from, &["client0".into(), "client1".into()], &plan)
+                excuses.cover_refused_rename(
+                    &history,
+                    (from, Duration::ZERO),
+                    &["client0".into(), "client1".into()],
+                    &plan,
+                )
             };
             assert!(is_excused("client1", "a", true) && is_excused("client1", "b", true));
             assert!(!is_excused("client1", "c", true));

@@ -526,7 +526,7 @@ impl Worker {
         if let (Some(Call::Rename { from, .. }), Error::Refused(Refusal::MayLackWrites)) = (call, error)
             && self.workload.0.excuses.cover_refused_rename(
                 &ledger.history,
-                from,
+                (from, began),
                 &ledger.clients,
                 &self.workload.0.plan,
             )

@@ -22,7 +22,7 @@ const HEADROOM: f64 = 1.25;
 const RESERVED_CORES_MIN: f64 = 0.5;
 /// No more jobs with real clusters than this run at once, however many cores there are, because they all sync to one disk.
 /// It also keeps their mounts, up to four for a test, below the 128 `fanotify` groups that the kernel allows.
-const RUNNING_CLUSTERS_MAX: usize = 24;
+const RUNNING_CLUSTERS_MAX: usize = 16;
 /// The names of those jobs begin with this. The others need only cores.
 const WITH_CLUSTERS: &str = "cli/";
 /// A test that has no recorded cost may be a long one with a busy cluster.

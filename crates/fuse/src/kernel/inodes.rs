@@ -110,8 +110,9 @@ pub(crate) struct Rights {
     /// How many of them it has surely taken.
     pub(super) taken: u64,
     pub(super) lull: Option<Arc<RwLock<()>>>,
-    /// This is final, because older attributes can be noted after newer ones.
+    /// These two are final, because older attributes can be noted after newer ones.
     pub(super) has_had_acl: bool,
+    pub(super) has_had_new_rights: bool,
     /// Whether a reply had a change that was not counted, because only an invalidation could make the kernel drop it.
     pub(super) has_uncounted_change: bool,
     /// How many invalidations have begun, and how many had ended before a `stat` that the kernel took.

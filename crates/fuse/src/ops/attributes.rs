@@ -208,7 +208,7 @@ impl Volume {
             (self.client_for(caller), file.filter(|it| it.allows(Right::Write)).map(|it| &it.handle));
         let is_done = client.join_truncate(file_of(node), changes, handle, since.elapsed()).await;
         let is_done = is_done.map_err(Failure::of_inode)?;
-        Ok(self.files.inodes.last_sent(node, size).filter(|_| is_done).map(|attributes| (attributes, since)))
+        Ok(self.files.inodes.repeatable(node, size).filter(|_| is_done).map(|attributes| (attributes, since)))
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::time::Instant;
 
-use client::namespace::{Attributes, Body, Inode, Kind, Permissions, Place, RenameMode, Serial};
+use client::namespace::{Attributes, Inode, Kind, Permissions, Place, RenameMode, Serial};
 use fuser::{Errno, FileType, INodeNo, Mode, Owner, RenameFlags};
 
 use crate::caller::last_request::Caller;
@@ -49,13 +49,12 @@ impl Volume {
                 return Ok(self.found(attributes));
             }
             let (node, began) = (node_of(attributes.id), Instant::now());
-            let measured =
-                match self.files.is_surely_far(node) || self.is_measured_later(caller, &inode).await {
-                    true => None,
-                    false => {
-                        self.patience.wait_for(&self.recent_users, caller, self.client.measured(inode)).await
-                    }
-                };
+            let measured = match self.files.is_surely_far(node) {
+                true => None,
+                false => {
+                    self.patience.wait_for(&self.recent_users, caller, self.client.measured(inode)).await
+                }
+            };
             let Some(measured) = measured else {
                 let kept = self.files.inodes.size(node, |size| size.likely()).flatten();
                 return Ok(Found {
@@ -92,7 +91,7 @@ impl Volume {
         }
         Box::pin(Call::soon(caller)).await.ok()?.filter(Call::is_open)?;
         let node = node_of(cache.id_unconfirmed(place).filter(|&now| now == id)?);
-        let attributes = self.files.inodes.last_sent(node, self.size_to_repeat(node)?)?;
+        let attributes = self.files.inodes.repeatable(node, self.size_to_repeat(node)?)?;
         let is_sticky = self.directories.get(place.parent)?.attributes.mode & libc::S_ISVTX as u16 != 0;
         (attributes.links > 0 && (!is_sticky || attributes.uid == caller.uid))
             .then_some(Found { node, attributes })
@@ -107,15 +106,6 @@ impl Volume {
         inodes
             .is_open(node)
             .then(|| inodes.size(node, |size| size.likely().filter(|_| !size.is_set_by_replies())))??
-    }
-
-    /// Whether an `open` is looking up a file that has writers, and that is new to the kernel. The kernel will ask for the size in a
-    /// moment, with no lock held, and until then no other call can be using it.
-    async fn is_measured_later(&self, caller: &Caller, inode: &Inode) -> bool {
-        matches!(&inode.body, Body::File(contents) if contents.closed.is_none())
-            && self.files.inodes.size(node_of(inode.attributes.id), |size| size.likely()).flatten().is_none()
-            && !caller.is_ours()
-            && matches!(Box::pin(Call::soon(caller)).await, Ok(Some(call)) if call.is_open())
     }
 
     /// What a name leads to, and when a directory's lease on its place was asked for.

@@ -87,12 +87,18 @@ async fn heal_all(context: &ShardContext, priority: Priority, has_met_a_rescue: 
         .is_ok_and(|it| it.wanted > 0)
     {
         let (former_answers, decoding) = Default::default();
+        let standing = || context.step(|member, _| Ok(is_caught_up(member)));
+        let standing_before = standing();
         let pass = Pass { priority, room: Semaphore::new(BYTES), former_answers, decoding, has_met_a_rescue };
         let (tries, began) = (wanted(context, &pass).map(|run| heal(context, run, &pass)), Instant::now());
         let tried = tokio::select! { biased;
             tried = tries.buffer_unordered(RUNS).count() => tried,
             never = hail_former(context, &pass) => match never {},
         };
+        // The pass was cut short, so it shows nothing about the rescues that are due. A rest would let the other pass overtake them.
+        if priority == Priority::Rescue && standing() != standing_before {
+            continue;
+        }
         let rest = if tried == 0 { RETRY.max(began.elapsed() * REST_FACTOR) } else { RETRY };
         for _ in 0..if priority == Priority::Rescue { CALM_RESTS } else { 1 } {
             sleep(rest).await;

@@ -642,7 +642,13 @@ fn fewer_than_k_servers_that_are_forced_out_serve_no_old_bytes_behind_a_partitio
     for (code, servers, cut_off) in [("4+2", 9, 3), ("8+2", 13, 3), ("8+2", 14, 4)] {
         let plan = |dice: &Dice| Plan { unit: 16, chunk: 256, ..plan(code, servers)(dice) };
         passes(2, plan, async |cluster, workload| {
-            let (worker, all) = write_a_file(cluster, workload).await;
+            let (worker, mut all) = write_a_file(cluster, workload).await;
+            // With half of the voters on the island, nobody could force anything. Any other members of the core will do as well.
+            let voters = status(cluster).await.voters;
+            let votes = |node: &Node| voters.contains(&format!("{}:1", node.name()));
+            if 2 * all[..cut_off].iter().filter(|node| votes(node)).count() >= voters.len() {
+                all[..cluster.plan.code.core().n()].sort_by_key(votes);
+            }
             let reading = [cluster.world.node("reader")];
             let mut reader = workload.worker_on(cluster, &reading[0]).await;
             reader.create("a", false).await.expect("all is well");

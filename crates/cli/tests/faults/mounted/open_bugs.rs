@@ -33,6 +33,12 @@ fn known_bug_ke9_as_root_a_touch_during_an_outage_waits_beside_a_seek() {
 }
 
 #[test]
+#[should_panic(expected = "N4: ")]
+fn known_bug_n4_as_root_a_write_breaks_a_read_lease_on_a_paused_mount() {
+    play("N4");
+}
+
+#[test]
 #[should_panic(expected = "D90: ")]
 fn known_bug_d90_as_root_a_short_append_under_a_size_limit_succeeds() {
     play("D90");

@@ -22,12 +22,22 @@ const LULL: Duration = Duration::from_secs(2);
 impl Inodes {
     /// For a change of this mount's, whose reply the kernel always takes.
     pub(crate) fn note_rights_set(&self, node: INodeNo, attributes: &Attributes) {
-        self.rights(node, |sent| sent.last = Some(*attributes));
+        self.rights(node, |sent| {
+            sent.has_had_new_rights |=
+                sent.last.replace(*attributes).is_some_and(|old| rights_in(&old) != rights_in(attributes));
+        });
     }
 
     /// The attributes that the kernel was last sent, but with this size.
     pub(crate) fn last_sent(&self, node: INodeNo, size: u64) -> Option<Attributes> {
         self.rights(node, |sent| sent.last)?.map(|last| Attributes { size, ..last })
+    }
+
+    /// The same, for a reply that the kernel will keep. None once the mode or the owners have changed: replies can be noted out of
+    /// order, so the last may be one that the kernel has dropped as old, and to repeat it would bring the old mode back.
+    pub(crate) fn repeatable(&self, node: INodeNo, size: u64) -> Option<Attributes> {
+        self.last_sent(node, size)
+            .filter(|_| self.rights(node, |sent| sent.has_had_new_rights) == Some(false))
     }
 
     pub(crate) fn rights_changes(&self, node: INodeNo) -> u64 {
@@ -64,6 +74,7 @@ impl Inodes {
             sent.has_had_acl |= attributes.flags.intersects(Acls::FLAGS);
             let has_new_rights =
                 sent.last.replace(*attributes).is_some_and(|old| rights_in(&old) != rights_in(attributes));
+            sent.has_had_new_rights |= has_new_rights;
             let has_changed = has_new_rights || inode.size.is_new_to_readers(attributes.size, is_open);
             if has_new_rights && is_open || has_changed && sent.invalidations > sent.outlasted {
                 sent.changes += 1;
