@@ -41,4 +41,4 @@ The same profiles showed that each write read `/proc/PID/limits`, for 7 to 8% of
 ## Not done
 
 - **One plain state for an open file,** in which a write skips the hooks for mappings and appends. Claims changed the same lines, so it waits for them to settle.
-- `./test data` should take five minutes.
+- **`./test data` in five minutes.** It took 6 min 2 s for 1,240 tests on 32 idle cores, after the build.
