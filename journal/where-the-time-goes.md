@@ -10,7 +10,10 @@ The table before these changes is [here](where-the-time-goes-651906b3.md): 81 s,
 2. How does the main job run at full size with claims, with spare seats and with both, also beside eight slow or dead servers? Have lanes slowed synchronous writes? The job is defined on 64 servers.
    This question should have been written here before its cluster started, and was written afterwards.
 
-Still to ask: opens at 16,384 ranks, and a checkpoint during a rebuild.
+3. Now that dials have a budget and a node's ranks share their requests, how long do 16,384 ranks on 1,024 mounts take to open, also with the leader killed, and what is the leader's time spent on?
+   One machine has room for 128 mounts, and the storms began at about 1,000. The bars are set on 128 servers of 2 cores and 64 clients of 4.
+
+Still to ask: a checkpoint during a rebuild.
 
 ## Half size
 
