@@ -4,12 +4,17 @@
 //! serves each thread from memory of its own, while a buffer of file data is allocated on any thread and freed on
 //! another. So it needs about twice the memory that is in use, and each new page is a page fault. The C library
 //! keeps the large blocks in one heap for all threads, where it joins free neighbours and reuses them first.
+//!
+//! That heap is also the daemon's pool of buffers. A steady stream of file data takes no page faults, because the heap keeps
+//! its free memory while the stream lasts. And the start of a stream takes few, because a large heap grows in huge pages.
+//! `journal/buffers.md` compares this with a pool of our own.
 
 #![allow(unsafe_code, reason = "an allocator")]
 
 use std::alloc::{GlobalAlloc, Layout, System};
 use std::ops::ControlFlow;
 use std::ptr;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use host::Host;
@@ -21,8 +26,17 @@ const LARGE: usize = 4 << 10;
 const HEAP_BLOCK_MAX: i32 = 20 << 20;
 /// Free memory is usually needed again at once. So it goes back to the kernel only this often...
 const TRIM_PERIOD: Duration = Duration::from_secs(10);
-/// ...or when there is this much at the end of the heap.
-const FREE_END_MAX: i32 = 128 << 20;
+/// ...and only after a period in which fewer bytes than this were allocated in large blocks.
+const BUSY_TURNOVER: usize = 512 << 20;
+/// The heap grows by this much at a time. Its first step stays in small pages, so that an idle daemon stays small.
+const HEAP_STEP: i32 = 32 << 20;
+
+/// The bytes of the large blocks that have been allocated in this period.
+static TURNOVER: AtomicUsize = AtomicUsize::new(0);
+/// The address from which the heap lies in huge pages. There is none until [`configure`] has run.
+static HUGE_PAGES_START: AtomicUsize = AtomicUsize::new(usize::MAX);
+/// Where the heap ended when huge pages were last asked for.
+static HUGE_PAGES_END: AtomicUsize = AtomicUsize::new(0);
 
 /// The global allocator of the `stripeline` binary.
 pub struct Allocator;
@@ -32,17 +46,43 @@ fn is_large(size: usize) -> bool {
     cfg!(target_env = "gnu") && size >= LARGE
 }
 
+/// Passes on a large block that has just been allocated. If that has moved the end of the heap, it asks for huge pages up to there.
+fn noted(block: *mut u8, size: usize) -> *mut u8 {
+    TURNOVER.fetch_add(size, Relaxed);
+    let (start, end) = (HUGE_PAGES_START.load(Relaxed), heap_end());
+    if end > start && HUGE_PAGES_END.swap(end, Relaxed) != end {
+        // SAFETY: this changes how the range is mapped, and none of its contents. If it is refused, the pages stay small.
+        unsafe { libc::madvise(ptr::without_provenance_mut(start), end - start, libc::MADV_HUGEPAGE) };
+    }
+    block
+}
+
+fn heap_end() -> usize {
+    // SAFETY: with an increment of zero it changes nothing, and makes no system call.
+    unsafe { libc::sbrk(0).addr() }
+}
+
 // SAFETY: a block's size decides which allocator owns it, and every call on a block states that size.
 unsafe impl GlobalAlloc for Allocator {
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
         // SAFETY: the caller's promises are passed on.
-        unsafe { if is_large(layout.size()) { System.alloc(layout) } else { MiMalloc.alloc(layout) } }
+        unsafe {
+            if is_large(layout.size()) {
+                noted(System.alloc(layout), layout.size())
+            } else {
+                MiMalloc.alloc(layout)
+            }
+        }
     }
 
     unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
         // SAFETY: as above.
         unsafe {
-            if is_large(layout.size()) { System.alloc_zeroed(layout) } else { MiMalloc.alloc_zeroed(layout) }
+            if is_large(layout.size()) {
+                noted(System.alloc_zeroed(layout), layout.size())
+            } else {
+                MiMalloc.alloc_zeroed(layout)
+            }
         }
     }
 
@@ -61,7 +101,7 @@ unsafe impl GlobalAlloc for Allocator {
         // SAFETY: as above. The caller also promises that `size` makes a valid layout with this alignment.
         unsafe {
             match (is_large(layout.size()), is_large(size)) {
-                (true, true) => System.realloc(block, layout, size),
+                (true, true) => noted(System.realloc(block, layout, size), size),
                 (false, false) => MiMalloc.realloc(block, layout, size),
                 _ => {
                     let moved = self.alloc(Layout::from_size_align_unchecked(size, layout.align()));
@@ -83,17 +123,22 @@ pub(crate) fn configure() {
     unsafe {
         libc::mallopt(libc::M_ARENA_MAX, 1);
         libc::mallopt(libc::M_MMAP_THRESHOLD, HEAP_BLOCK_MAX);
-        libc::mallopt(libc::M_TRIM_THRESHOLD, FREE_END_MAX);
+        libc::mallopt(libc::M_TRIM_THRESHOLD, i32::MAX);
+        libc::mallopt(libc::M_TOP_PAD, HEAP_STEP);
     }
+    HUGE_PAGES_START
+        .store(heap_end().next_multiple_of(rustix::param::page_size()) + HEAP_STEP as usize, Relaxed);
 }
 
 /// Gives unused memory back to the kernel from time to time, for as long as the process lives.
 pub(crate) fn trim_periodically(host: &Host) {
     host.repeat(TRIM_PERIOD, || {
-        #[cfg(target_env = "gnu")]
-        // SAFETY: it touches only free memory, under the heap's lock.
-        unsafe {
-            libc::malloc_trim(0);
+        if TURNOVER.swap(0, Relaxed) < BUSY_TURNOVER {
+            #[cfg(target_env = "gnu")]
+            // SAFETY: it touches only free memory, under the heap's lock.
+            unsafe {
+                libc::malloc_trim(0);
+            }
         }
         ControlFlow::Continue(())
     });

@@ -1,4 +1,4 @@
-//! Which of a daemon's memory lies in huge pages: its code, and not its heap.
+//! Which of a daemon's memory lies in huge pages: its code, and of its heap only what [`crate::allocator`] asks for.
 
 #![allow(unsafe_code, reason = "madvise")]
 
