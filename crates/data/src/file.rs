@@ -1,6 +1,7 @@
 //! An open file: cuts calls into records, and knows where the file ends. Only its read-ahead holds data.
 
 pub(crate) mod claim;
+pub(crate) mod filling;
 mod publish;
 mod takeover;
 pub(crate) mod thaw;

@@ -418,6 +418,7 @@ impl Flight {
             if due.is_empty() {
                 break;
             }
+            self.encode_spares(&mut state, due);
             due.iter().for_each(|seat| self.send(&mut state, seat));
         }
         match state.stage {
@@ -432,12 +433,19 @@ impl Flight {
         result
     }
 
-    fn send(self: &Arc<Self>, state: &mut State, seat: Seat) {
+    /// Gives those of these seats that are spare their fragments, in one pass over the record.
+    fn encode_spares(&self, state: &mut State, seats: Seats) {
         let stripe = &self.header.stripe;
-        if stripe.code.is_spare(seat) && state.slots[seat.index()].fragment.is_empty() {
-            let fragment = stripe.encode_spare(seat, |other| state.slots[other.index()].fragment.clone());
+        let lacks =
+            |seat: &Seat| stripe.code.is_spare(*seat) && state.slots[seat.index()].fragment.is_empty();
+        let spares = Vec::from_iter(seats.iter().filter(lacks));
+        let fragments = stripe.encode_spares(&spares, |seat| state.slots[seat.index()].fragment.clone());
+        for (seat, fragment) in spares.into_iter().zip(fragments) {
             state.slots[seat.index()].fragment = fragment;
         }
+    }
+
+    fn send(self: &Arc<Self>, state: &mut State, seat: Seat) {
         let (peer, slot) = (self.roster.peer(seat), &mut state.slots[seat.index()]);
         if sabotaged(Sabotage::OfferWithLateCursor) {
             slot.cursor = peer.cursor().map(|(cursor, _)| cursor);

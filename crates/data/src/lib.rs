@@ -47,6 +47,7 @@ pub use changes::{Changes, Moment};
 pub use error::{Error, Result};
 pub use exposure::Exposure;
 pub use file::claim::{Claim, Right};
+pub use file::filling::Filling;
 pub use file::thaw::AcceptTimes;
 pub use file::{File, Measure, Sequel, concat};
 pub use guard::{Change, Guard, UnderLease};

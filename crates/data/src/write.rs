@@ -169,7 +169,7 @@ impl Pinned {
 
 impl Draft {
     /// The same bytes as a record with another code.
-    fn recoded(&self, code: Code) -> Self {
+    pub(crate) fn recoded(&self, code: Code) -> Self {
         let (narrow, mut bytes) = (&self.stripe, vec![0; self.stripe.range.len()]);
         for (seat, sealed) in narrow.code.seats().zip(&self.fragments) {
             narrow.scatter(

@@ -16,8 +16,8 @@ use crate::Code;
 /// How many coders a thread remembers. Making one inverts a matrix, which costs more than decoding a fragment with it.
 const REMEMBERED_MAX: usize = 1024;
 
-/// A code, and for a decoder its sources and its target.
-type Purpose = (Code, Option<(Vec<usize>, usize)>);
+/// A code, and for a decoder its sources and its targets.
+type Purpose = (Code, Option<(Vec<usize>, Vec<usize>)>);
 
 thread_local! {
     static REMEMBERED: RefCell<BTreeMap<Purpose, Rc<Coder>>> = const { RefCell::new(BTreeMap::new()) };
@@ -36,15 +36,15 @@ impl Coder {
         remembered((code, None), || Coder::new(&generator(code).parity_bytes()[..code.losses() * code.k()]))
     }
 
-    /// From k different columns to any one.
-    pub fn decoder(code: Code, sources: &[usize], target: usize) -> Rc<Coder> {
-        remembered((code, Some((sources.to_vec(), target))), || {
+    /// From k different columns to any others.
+    pub fn decoder(code: Code, sources: &[usize], targets: &[usize]) -> Rc<Coder> {
+        remembered((code, Some((sources.to_vec(), targets.to_vec()))), || {
             let generator = generator(code);
-            let row = generator
+            let rows = generator
                 .select_rows(sources)
-                .and_then(|known| generator.select_rows(&[target])?.multiply(&known.invert()?))
+                .and_then(|known| generator.select_rows(targets)?.multiply(&known.invert()?))
                 .expect("any k different columns determine the codeword");
-            Coder::new(row.as_bytes())
+            Coder::new(rows.as_bytes())
         })
     }
 

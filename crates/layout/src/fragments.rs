@@ -1,59 +1,17 @@
-//! From a record's bytes to its sealed fragments, and back. Every byte of every file passes through here.
+//! From a record's sealed fragments back to its bytes, or to a fragment that is missing. [`crate::encoder`] goes the other way.
 //!
 //! Block j of the n fragments is one codeword, so any range of blocks verifies and decodes alone.
-//! Work goes a codeword at a time: each byte is copied, coded and summed while it is still in cache.
 
 use std::ops::Range;
 
 use bytes::{Bytes, BytesMut};
 
+use crate::encoder::{Draft, add_blocks};
 use crate::erasure::Coder;
 use crate::seal::{self, BLOCK, Corrupt, SEALED_BLOCK, Seal};
-use crate::{MAX_SEATS, Seat, Stripe};
+use crate::{Seat, Stripe};
 
 impl Stripe {
-    /// The sealed fragments of a record with these bytes, by seat. They share one allocation. Spare seats get none:
-    /// see [`Self::encode_spare`].
-    ///
-    /// # Panics
-    /// If `bytes` is not as long as the stripe's range.
-    pub fn encode(&self, bytes: &[u8]) -> Vec<Bytes> {
-        self.encode_in(bytes, BytesMut::with_capacity)
-    }
-
-    /// Like [`Self::encode`], in the empty buffer that `allocate` gives for so many bytes.
-    pub fn encode_in(&self, bytes: &[u8], allocate: impl FnOnce(usize) -> BytesMut) -> Vec<Bytes> {
-        assert_eq!(bytes.len(), self.range.len(), "a record's bytes fill its range");
-        let k = self.code.k();
-        let coder = Coder::parity(self.code);
-        let mut drafts = self.drafts(allocate);
-        for block in self.all_blocks(self.seat(k)) {
-            let (data, parity) = drafts.split_at_mut(k);
-            for (column, draft) in data.iter_mut().enumerate() {
-                self.gather(column, block, bytes, draft);
-            }
-            add_parity(&coder, block, data, parity);
-            drafts.iter_mut().for_each(|draft| draft.seal(block));
-        }
-        drafts.rotate_right(self.seat(0).index());
-        drafts.into_iter().map(|draft| draft.sealed.freeze()).collect()
-    }
-
-    /// The fragment of a spare seat, from those that [`Self::encode`] gave.
-    ///
-    /// # Panics
-    /// If a data fragment is not whole. The result would be wrong parity under sound checksums.
-    pub fn encode_spare(&self, seat: Seat, fragment_of: impl Fn(Seat) -> Bytes) -> Bytes {
-        let data = Vec::from_iter(
-            (0..self.code.k()).map(|column| self.seat(column)).map(|it| (it, fragment_of(it))),
-        );
-        assert!(
-            data.iter().all(|(it, sealed)| sealed.len() == self.sealed_len(*it)),
-            "the data fragments are whole"
-        );
-        self.rebuild(seat, self.all_blocks(seat), &data)
-    }
-
     /// Checks that `sealed` is exactly these blocks of a seat's fragment, as far as it has them.
     pub fn verify(&self, seat: Seat, blocks: Range<u32>, sealed: &[u8]) -> Result<(), Corrupt> {
         let expected = self.sealed_range(seat, blocks.clone()).len();
@@ -96,17 +54,15 @@ impl Stripe {
         let mut sources = Vec::from_iter(&sources[..self.code.k()]);
         sources.sort_by_key(|(seat, _)| self.column(*seat));
         let columns: Vec<usize> = sources.iter().map(|(seat, _)| self.column(*seat)).collect();
-        let coder = Coder::decoder(self.code, &columns, self.column(seat));
+        let coder = Coder::decoder(self.code, &columns, &[self.column(seat)]);
         let room = BytesMut::with_capacity(self.sealed_range(seat, blocks.clone()).len());
-        let mut draft = self.draft(self.column(seat), room);
-        let mut known = Vec::with_capacity(sources.len());
+        let mut draft = Draft::from_block(self, seat, blocks.start, room);
+        let fragment_len = self.fragment_len(self.column(seat));
         for (nth, block) in (blocks.start..blocks.end.min(self.all_blocks(seat).end)).enumerate() {
-            known.clear();
-            known.extend(sources.iter().map(|(_, sealed)| seal::unseal(sealed, nth)));
-            coder.apply(&known, &mut [draft.blank(block)]);
-            draft.seal(block);
+            let known = sources.iter().map(|(_, sealed)| seal::unseal(sealed, nth));
+            add_blocks(&coder, known, std::slice::from_mut(&mut draft), seal::block_len(fragment_len, block));
         }
-        draft.sealed.freeze()
+        draft.freeze()
     }
 
     /// Overwrites with zeros each of these blocks that fails its checksum, and returns how many are sound.
@@ -150,76 +106,5 @@ impl Stripe {
         let each = (blocks.start..blocks.end.min(self.all_blocks(seat).end))
             .map(|block| sound_block(seat, block).or_else(|| decode(block)));
         Some(each.collect::<Option<Vec<_>>>()?.concat().into())
-    }
-
-    /// An empty draft for each column, with just the room that it will need.
-    fn drafts(&self, allocate: impl FnOnce(usize) -> BytesMut) -> Vec<Draft> {
-        let mut drafts: Vec<Draft> =
-            (0..self.code.filled()).map(|at| self.draft(at, BytesMut::new())).collect();
-        let mut room = allocate(drafts.iter().map(|draft| seal::sealed_len(draft.len)).sum());
-        for draft in &mut drafts {
-            let rest = room.split_off(seal::sealed_len(draft.len));
-            draft.sealed = std::mem::replace(&mut room, rest);
-        }
-        drafts
-    }
-
-    fn draft(&self, column: usize, room: BytesMut) -> Draft {
-        let seal = Seal { salt: self.salt, seat: self.seat(column) };
-        Draft { seal, len: self.fragment_len(column), sealed: room }
-    }
-
-    /// Appends one block of a data column, picked out of the record's bytes.
-    fn gather(&self, column: usize, block: u32, bytes: &[u8], draft: &mut Draft) {
-        let base = block as usize * BLOCK;
-        for stretch in self.stretches(column, base..base + seal::block_len(draft.len, block)) {
-            draft
-                .sealed
-                .extend_from_slice(&bytes[stretch.start - self.range.start as usize..][..stretch.len()]);
-        }
-    }
-}
-
-/// Appends to each parity draft its block of the codeword that the data drafts end with.
-fn add_parity(coder: &Coder, block: u32, data: &[Draft], parity: &mut [Draft]) {
-    let (k, m) = (data.len(), parity.len());
-    let mut sources = [&[][..]; MAX_SEATS];
-    let mut targets: [&mut [u8]; MAX_SEATS] = Default::default();
-    for (source, draft) in sources.iter_mut().zip(data) {
-        *source = draft.unsealed(block);
-    }
-    for (target, draft) in targets.iter_mut().zip(parity) {
-        *target = draft.blank(block);
-    }
-    coder.apply(&sources[..k], &mut targets[..m]);
-}
-
-/// A sealed fragment in the making: append a block, seal it, and go on to the next.
-struct Draft {
-    seal: Seal,
-    /// The length of the whole fragment, without checksums.
-    len: usize,
-    sealed: BytesMut,
-}
-
-impl Draft {
-    /// Appends a block of zeros, to be filled in.
-    fn blank(&mut self, block: u32) -> &mut [u8] {
-        let start = self.sealed.len();
-        self.sealed.resize(start + seal::block_len(self.len, block), 0);
-        &mut self.sealed[start..]
-    }
-
-    /// The block that was just appended.
-    fn unsealed(&self, block: u32) -> &[u8] {
-        &self.sealed[self.sealed.len() - seal::block_len(self.len, block)..]
-    }
-
-    fn seal(&mut self, block: u32) {
-        let bytes = self.unsealed(block);
-        if !bytes.is_empty() {
-            let checksum = self.seal.checksum(block, bytes);
-            self.sealed.extend_from_slice(&checksum);
-        }
     }
 }

@@ -10,6 +10,7 @@
 mod chunks;
 mod code;
 pub mod crc;
+mod encoder;
 mod erasure;
 mod fingerprint;
 mod fragments;
@@ -22,6 +23,7 @@ pub use chunks::{
     Chunk, DEFAULT_UNIT, GroupId, Layout, MAX_CHUNK, MAX_FILE_SIZE, MAX_GROUPS, Piece, SMALL_CHUNKS,
 };
 pub use code::{Code, MAX_SEATS, Seat};
+pub use encoder::Encoder;
 pub use fingerprint::fingerprint;
 pub use placement::Placement;
 pub use seal::{BLOCK, Corrupt, SEALED_BLOCK};

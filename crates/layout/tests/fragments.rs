@@ -2,8 +2,9 @@
 
 use std::ops::Range;
 
+use bytes::BytesMut;
 use proptest::prelude::*;
-use stripeline_layout::{BLOCK, Chunk, Code, Corrupt, Error, MAX_CHUNK, SEALED_BLOCK, Seat, Stripe};
+use stripeline_layout::{BLOCK, Chunk, Code, Corrupt, Encoder, Error, MAX_CHUNK, SEALED_BLOCK, Seat, Stripe};
 
 fn codes() -> impl Strategy<Value = Code> {
     (1..12_usize, 1..6_usize).prop_filter_map("unusable", |(k, m)| Code::new(k, m).ok())
@@ -42,15 +43,40 @@ proptest! {
     fn spare_seats_leave_the_others_their_fragments_and_decode_like_any(
         dense in stripes().prop_map(|it| Stripe { code: Code::new(16, 4).unwrap(), ..it }),
         seats in Just(Vec::from_iter((0..28).map(Seat))).prop_shuffle(),
+        at_once in 1..9_usize,
     ) {
         let stripe = Stripe { code: dense.code.with_spares(8).unwrap(), ..dense.clone() };
         let mut fragments = stripe.encode(&bytes_of(&stripe));
         prop_assert_eq!(&fragments, &dense.encode(&bytes_of(&dense)));
-        for spare in (20..28).map(Seat) {
-            fragments.push(stripe.encode_spare(spare, |seat| fragments[seat.index()].clone()));
+        for spares in Vec::from_iter((20..28).map(Seat)).chunks(at_once) {
+            fragments.extend(stripe.encode_spares(spares, |seat| fragments[seat.index()].clone()));
         }
         let sources = Vec::from_iter(seats[1..].iter().map(|&seat| (seat, fragments[seat.index()].clone())));
         prop_assert_eq!(&stripe.rebuild(seats[0], stripe.all_blocks(seats[0]), &sources), &fragments[seats[0].index()]);
+    }
+
+    #[test]
+    fn a_record_may_arrive_in_any_parts_and_end_before_its_room_does(
+        stripe in stripes(),
+        part in prop_oneof![1..9_usize, 4000..20_000_usize],
+        unused in prop_oneof![Just(0), 0..200_000_u32],
+    ) {
+        let room = Stripe { range: stripe.range.start..stripe.range.end + unused, ..stripe.clone() };
+        let (mut encoder, bytes) = (Encoder::new(&room, BytesMut::with_capacity), bytes_of(&stripe));
+        bytes.chunks(part).for_each(|part| encoder.push(part));
+        prop_assert_eq!(encoder.stripe(), &stripe);
+        prop_assert!(encoder.finish() == stripe.encode(&bytes));
+    }
+
+    #[test]
+    fn fragments_never_outgrow_their_one_allocation(stripe in stripes()) {
+        let mut room = 0..0;
+        let fragments = stripe.encode_in(&bytes_of(&stripe), |length| {
+            let buffer = BytesMut::with_capacity(length);
+            room = buffer.as_ptr().addr()..buffer.as_ptr().addr() + length;
+            buffer
+        });
+        prop_assert!(fragments.iter().all(|sealed| sealed.is_empty() || room.contains(&sealed.as_ptr().addr())));
     }
 
     #[test]

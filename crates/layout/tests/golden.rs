@@ -32,7 +32,10 @@ fn spare_seats_have_the_further_parity_columns_of_isal_whatever_the_rotation() {
     let stripe = Stripe { code, chunk, range: 0..data.len() as u32, salt: 0 };
     let fragments = stripe.encode(&data);
     for (seat, expected) in code.seats().skip(16).zip(vector.split(' ')).skip(4) {
-        assert_eq!(hex(&stripe.encode_spare(seat, |it| fragments[it.index()].clone())[..COLUMN]), expected);
+        assert_eq!(
+            hex(&stripe.encode_spares(&[seat], |it| fragments[it.index()].clone())[0][..COLUMN]),
+            expected
+        );
     }
 }
 

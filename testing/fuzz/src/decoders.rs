@@ -77,9 +77,8 @@ fn fragments(tape: &mut Tape) {
     let Some(stripe) = tape.forge().filter(is_sound) else { return };
     let (n, salt) = (stripe.code.n(), tape.byte());
     let mut sealed = stripe.encode(&Vec::from_iter(stripe.range.clone().map(|at| (at % 251) as u8 ^ salt)));
-    for spare in stripe.code.seats().skip(sealed.len()) {
-        sealed.push(stripe.encode_spare(spare, |seat| sealed[seat.index()].clone()));
-    }
+    let spares = Vec::from_iter(stripe.code.seats().skip(sealed.len()));
+    sealed.extend(stripe.encode_spares(&spares, |seat| sealed[seat.index()].clone()));
     let (seat, blocks) =
         (Seat(tape.below(n) as u8), tape.number(["", ""]) as u32..tape.number(["", ""]) as u32);
     let part = |seat: Seat| sealed[seat.index()].slice(stripe.sealed_range(seat, blocks.clone()));

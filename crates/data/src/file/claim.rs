@@ -9,7 +9,6 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
 use std::time::Duration;
 
-use bytes::BytesMut;
 use futures::future::{BoxFuture, ready};
 use futures::{FutureExt, StreamExt};
 use layout::{Piece, Stripe};
@@ -25,6 +24,7 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, timeout};
 
 use super::File;
+use super::filling::Filling;
 use super::thaw::AcceptTimes;
 use crate::flight::{HeldBack, RETRY, Sender};
 use crate::round::{Attempts, Event, Round, Stop};
@@ -323,17 +323,19 @@ impl Claim {
         }
     }
 
-    /// Stores bytes that were accepted under the claim. No byte may be given twice. They are dropped once they are encoded.
-    pub async fn flush(&self, offset: u64, bytes: Vec<u8>, accepted: AcceptTimes) -> Result<()> {
-        let range = offset..offset + bytes.len() as u64;
+    /// Begins a flush, with room for these file offsets.
+    pub fn begin_flush(&self, room: Range<u64>) -> Filling {
+        self.file.begin_filling(room)
+    }
+
+    /// Stores bytes that were accepted under the claim. No byte may be given twice.
+    pub async fn flush(&self, bytes: Filling, accepted: AcceptTimes) -> Result<()> {
+        let range = bytes.range();
         assert!(
             self.range().start <= range.start && range.end <= self.range().end,
             "a flush lies in its claim"
         );
-        let piece = self.file.layout().pieces(range.clone()).next().expect("a flush has bytes");
-        let draft =
-            self.file.draft(&piece, &bytes, &BytesMut::with_capacity, WriteOrder::default().next(0..0));
-        drop(bytes);
+        let draft = self.file.finish_filling(bytes);
         draft.held_back.lock().cut = self.file.announced_width().1;
         let highest =
             self.file.store_under(&self.header, &draft, RecordKind::Flush, || self.next_number()).await?;

@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use data::{AcceptTimes, Claim, Right};
+use data::{AcceptTimes, Claim, Filling, Right};
 use host::{Charge, Host};
 use layout::Layout;
 use parking_lot::Mutex;
@@ -83,7 +83,7 @@ pub(super) struct Record {
     pub claim: Arc<Claim>,
     /// The file offsets that it has when it is full.
     pub room: Range<u64>,
-    pub bytes: Vec<u8>,
+    pub bytes: Filling,
     pub began: Instant,
     pub accepted: AcceptTimes,
     pub charge: Charge,
@@ -120,14 +120,14 @@ impl State {
             let (room, code) =
                 (record_at(writer.layout, start..claim.range().end), writer.layout.code_at(start));
             let length = (room.end - room.start) as usize;
-            // The bytes are dropped once they are encoded, and the fragments are kept until the record has landed.
+            // The fragments are kept until the record has landed.
             let encoded = length / code.k() * code.filled();
             let charge = writer.memory.try_charge(writer.user, encoded)?;
             start = room.end;
             records.push_back(Record {
+                bytes: claim.begin_flush(room.clone()),
                 claim,
                 room,
-                bytes: Vec::with_capacity(length),
                 began: Instant::now(),
                 accepted: AcceptTimes::default(),
                 charge,
@@ -219,7 +219,7 @@ impl Stream {
             let part = bytes.split_off(..bytes.len().min((record.room.end - state.frontier) as usize));
             let part = part.expect("it is no longer than the rest");
             record.accepted.note(state.frontier, uptime);
-            record.bytes.extend_from_slice(part);
+            record.bytes.push(part);
             state.frontier += part.len() as u64;
             if state.frontier < record.room.end {
                 state.filling = Some(record);

@@ -142,7 +142,7 @@ impl Stream {
         join_all(claims.into_iter().map(release)).await;
     }
 
-    /// Gives a record a task of its own, so that several are encoded at once.
+    /// Gives a record a task of its own.
     pub(super) fn flush(self: &Arc<Self>, state: &mut State, handle: &Handle, record: Record) {
         if state.in_flight == 0 {
             state.last_progress = Instant::now();
@@ -150,9 +150,9 @@ impl Stream {
         state.in_flight += 1;
         let (stream, watch, file) = (self.clone(), handle.0.watch.clone(), handle.file().clone());
         handle.0.watch.session.host.detach(async move {
-            let Record { claim, room, bytes, charge, accepted, .. } = record;
-            let range = room.start..room.start + bytes.len() as u64;
-            let outcome = claim.flush(range.start, bytes, accepted).await;
+            let Record { claim, bytes, charge, accepted, .. } = record;
+            let range = bytes.range();
+            let outcome = claim.flush(bytes, accepted).await;
             drop((claim, charge));
             let has_failed = outcome.map_err(|error| note_loss(&watch, &file, error, range.clone())).is_err();
             let state = &mut *stream.state.lock();
