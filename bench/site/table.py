@@ -64,10 +64,10 @@ def table(site: Machines, name: str, start: float, reports: dict[int, Any], size
     by_client: dict[int, list[Rank]] = {i: reports[i]["ranks"] for i in site.clients if reports[i]["ranks"]}
     ranks = [rank for own in by_client.values() for rank in own]
     ends = {index: max(rank["close"] for rank in own) for index, own in by_client.items()}
-    moved, errors, wrong = (sum(rank.get(key, 0) for rank in ranks) for key in ("bytes", "errors", "wrong"))
+    moved, errors, wrong, holes = (sum(rank.get(key, 0) for rank in ranks) for key in ("bytes", "errors", "wrong", "holes"))
     yield (
         f"== {name}: {'UNFINISHED at ' * (moved < size)}{max(ends.values()):.1f} s, {moved / 2**30:.1f} GiB, "
-        f"{len(ranks)} ranks, {errors} errors, {wrong} wrong. Half / 90% / all:"
+        f"{len(ranks)} ranks, {errors} errors, {wrong} wrong ({holes} of them only by zeros). Half / 90% / all:"
     )
     phases = (phase for phase in ("open", "data", "close") if phase in ranks[0])
     done = (f"{it} {spread(max(rank[it] for rank in own) for own in by_client.values())}" for it in phases)
