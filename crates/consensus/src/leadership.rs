@@ -107,7 +107,12 @@ impl Leadership {
     /// The tables then hold every command that has been answered, for a command is applied before that.
     pub async fn confirm(&self) -> Result<(), NotLeader> {
         let (asked, _timer) = (self.network().host.uptime(), timing::Stage::LeaderConfirm.begin());
-        if !self.0.muster.proves_lead(&Witnesses::NONE).await {
+        let is_proved = tokio::select! {
+            biased;
+            is_proved = self.0.muster.proves_lead(&Witnesses::NONE) => is_proved,
+            () = self.ended() => return Err(NotLeader),
+        };
+        if !is_proved {
             self.persist(|| self.0.raft.ensure_linearizable(ReadPolicy::ReadIndex)).await?;
         }
         *self.0.lease_end.lock() = asked + READ_LEASE;

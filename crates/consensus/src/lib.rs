@@ -47,6 +47,7 @@ mod replica;
 mod reply_cache;
 mod round_trips;
 mod runtime;
+mod shared_rounds;
 mod snapshot;
 mod space;
 mod summary;
@@ -66,6 +67,7 @@ pub use leadership::{Leadership, NotLeader};
 pub use membership::{Member, may_be_seated};
 pub use read_index::Witnesses;
 pub use replica::Replica;
+pub use shared_rounds::SharedRounds;
 pub use tables::FIRST_FREE_TABLE;
 pub use types::VoterId;
 

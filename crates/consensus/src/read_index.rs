@@ -7,26 +7,25 @@
 //! Most voters are storage servers too. So the same messages can show that some [`Witnesses`] follow this history.
 
 use std::collections::BTreeMap;
-use std::sync::atomic::AtomicU64;
-use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use engine::Engine;
-use futures::TryFutureExt;
-use futures::future::join_all;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use parking_lot::Mutex;
 use protocol::history::Stamp;
 use serde::{Deserialize, Serialize};
-use tokio::sync::{Mutex, watch};
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout_at};
 
 use crate::messages::Body;
-use crate::network::Network;
+use crate::network::{Network, PATIENCE};
+use crate::shared_rounds::SharedRounds;
 use crate::summary::Summary;
 use crate::types::{Vote, VoterId};
 
-/// How long a voter has to answer. This is what one read loses to a voter that has just frozen.
-const PATIENCE: Duration = Duration::from_millis(20);
-/// After a muster has fallen short none is tried for this long, so a slow network is not waited for twice.
+/// After this long the other voters are asked too. It is what one read loses to a voter that has just frozen.
+const HEDGE_AFTER: Duration = Duration::from_millis(20);
+/// After a muster has fallen short none is tried for this long, so silent voters are not waited for twice.
 const REST: Duration = Duration::from_secs(1);
 
 /// A voter's reply.
@@ -54,10 +53,7 @@ pub(crate) struct Muster {
     pub network: Network,
     engine: Engine,
     vote: Vote,
-    begun: AtomicU64,
-    /// The number of the last that succeeded. All who wait hear at once, and not as the turn passes down the line.
-    proved: watch::Sender<u64>,
-    /// Holding it is the turn to make the next.
+    rounds: SharedRounds,
     history: Mutex<History>,
 }
 
@@ -71,43 +67,28 @@ impl Muster {
     /// For the leader that won `vote`.
     pub fn new(network: Network, engine: Engine, vote: Vote) -> Self {
         let history = History { resting_until: Instant::now(), delays: BTreeMap::new() };
-        Self {
-            network,
-            engine,
-            vote,
-            begun: AtomicU64::new(0),
-            proved: watch::Sender::new(0),
-            history: Mutex::new(history),
-        }
+        Self { network, engine, vote, rounds: SharedRounds::default(), history: Mutex::new(history) }
     }
 
     /// Whether this node led when the call began. False only means that it has not been shown.
     ///
     /// Callers share a muster, but only one that began after they asked. So all must need the same witnesses.
     pub async fn proves_lead(&self, witnesses: &Witnesses<'_>) -> bool {
-        let too_early = self.begun.load(SeqCst);
-        let mut proved = self.proved.subscribe();
-        let mut history = tokio::select! {
-            biased;
-            Ok(()) = proved.wait_for(|&number| number > too_early).map_ok(drop) => return true,
-            history = self.history.lock() => history,
-        };
-        if history.resting_until <= Instant::now() {
-            let number = self.begun.fetch_add(1, SeqCst) + 1;
-            if self.call_majority(witnesses, &mut history.delays).await {
-                self.proved.send_replace(number);
-            } else {
-                history.resting_until = Instant::now() + REST;
+        let is_resting = || self.history.lock().resting_until > Instant::now();
+        let muster = async {
+            if is_resting() {
+                return false;
             }
-        }
-        *self.proved.borrow() > too_early
+            let has_majority = Box::pin(self.call_majority(witnesses)).await;
+            if !has_majority {
+                self.history.lock().resting_until = Instant::now() + REST;
+            }
+            has_majority
+        };
+        !is_resting() && self.rounds.share(muster, |&passed| passed).await.unwrap_or(true)
     }
 
-    async fn call_majority(
-        &self,
-        witnesses: &Witnesses<'_>,
-        delays: &mut BTreeMap<VoterId, Duration>,
-    ) -> bool {
+    async fn call_majority(&self, witnesses: &Witnesses<'_>) -> bool {
         let Ok(own) = Summary::of(&self.engine.lock()) else { return false };
         let (leader, members) = (self.vote.leader_id.node_id, &own.membership);
         let [voters] = members.get_joint_config().as_slice() else { return false };
@@ -121,25 +102,43 @@ impl Muster {
         if others.len() < needed {
             return false;
         }
-        others.sort_by_key(|(id, _)| delays.get(id).copied());
-        let calls =
-            others.into_iter().take(needed).map(|(&id, node)| self.call(id, &node.address, witnesses));
-        let answers = join_all(calls).await;
-        delays.extend(answers.iter().map(|&(id, delay)| (id, delay.unwrap_or(PATIENCE))));
-        answers.iter().all(|(_, delay)| delay.is_some())
+        {
+            let delays = &self.history.lock().delays;
+            others.sort_by_key(|(id, _)| delays.get(id).copied());
+        }
+        let call = |place: usize| self.call(*others[place].0, &others[place].1.address, witnesses);
+        let (mut calls, mut loyal) = (FuturesUnordered::from_iter((0..needed).map(call)), 0);
+        let hedge_at = Instant::now() + HEDGE_AFTER;
+        while loyal < needed
+            && let Ok(Some(true)) = timeout_at(hedge_at, calls.next()).await
+        {
+            loyal += 1;
+        }
+        if loyal < needed && witnesses.needed == 0 {
+            calls.extend((needed..others.len()).map(call));
+        }
+        while loyal < needed
+            && let Some(is_loyal) = calls.next().await
+        {
+            loyal += usize::from(is_loyal);
+        }
+        loyal == needed
     }
 
-    /// How long a voter took to show that it holds this leader's vote, if it did.
-    async fn call(
-        &self,
-        id: VoterId,
-        address: &str,
-        witnesses: &Witnesses<'_>,
-    ) -> (VoterId, Option<Duration>) {
+    /// Whether a voter shows that it holds this leader's vote.
+    async fn call(&self, id: VoterId, address: &str, witnesses: &Witnesses<'_>) -> bool {
         let (peer, began) = (self.network.peer(id, address), Instant::now());
+        // Nothing is quicker than a majority of all voters, so a slow one is waited for. Too few witnesses may be up, though,
+        // and the caller can then ask storage servers that do not vote.
+        let patience = if witnesses.needed == 0 { PATIENCE } else { HEDGE_AFTER };
+        // This stands if the voter is silent, or the muster ends without it.
+        self.history.lock().delays.insert(id, patience);
         let agrees = |it: &Allegiance| self.is_loyal(it.vote) && (witnesses.agrees)(it.stamp);
-        let answer = peer.ask(Body::Muster, PATIENCE, agrees).await;
-        (id, answer.ok().map(|_| began.elapsed()))
+        let is_loyal = peer.ask(Body::Muster, patience, agrees).await.is_ok();
+        if is_loyal {
+            self.history.lock().delays.insert(id, began.elapsed());
+        }
+        is_loyal
     }
 
     fn is_loyal(&self, vote: Option<Vote>) -> bool {

@@ -163,6 +163,25 @@ fn a_muster_counts_only_voters_that_are_witnesses_and_agree() {
 }
 
 #[test]
+fn a_muster_passes_on_a_slow_network_and_beside_any_silent_voter() {
+    for usual in [1, 200] {
+        scenario(6, async move |cluster| {
+            cluster.world.set_latency(Latency { usual, ..Latency::QUICK });
+            sleep(seconds(10)).await;
+            let (leader, tenure) = cluster.leader().await;
+            let any = Witnesses { needed: 0, includes: &|_| true, agrees: &|_| true };
+            for silent in (0..6).filter(|&voter| voter != leader) {
+                assert!(tenure.is_confirmed_by(&any).await, "{usual} ms");
+                cluster.machines[silent].set_link_delay(seconds(5));
+                assert!(tenure.is_confirmed_by(&any).await, "{usual} ms, without {silent}");
+                cluster.machines[silent].set_link_delay(Duration::ZERO);
+                sleep(seconds(30)).await;
+            }
+        });
+    }
+}
+
+#[test]
 fn everything_survives_a_loss_of_power_after_which_one_voter_stays_away() {
     scenario(6, async |cluster| {
         cluster.append_all(0..100).await;

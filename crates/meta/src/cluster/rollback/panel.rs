@@ -2,13 +2,14 @@
 //!
 //! The servers that answered first are asked first the next time. More are asked only while those are late.
 
-use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::sync::Arc;
 use std::time::Duration;
 
+use consensus::SharedRounds;
+use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use futures::{StreamExt, TryFutureExt};
+use parking_lot::Mutex;
 use protocol::ServerId;
-use tokio::sync::{Mutex, watch};
 use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::NotLeader;
@@ -16,6 +17,9 @@ use crate::cluster::Service;
 
 /// How long the servers have to answer, before twice as many are asked. It doubles each time.
 const HEDGE_AFTER: Duration = Duration::from_millis(20);
+/// They also have this many times as long as the quickest of them took in the last poll. When even that one is slow, the cause is the
+/// network or this node's own load, and asking more servers would add to it.
+const HEDGE_AFTER_QUICKEST: u32 = 3;
 /// One poll in so many asks one more server, in turn. Otherwise a server that had become slow, but not by [`HEDGE_AFTER`],
 /// would stay among the quickest and delay every request.
 const POLLS_PER_SPARE: u64 = 4;
@@ -38,18 +42,20 @@ pub(crate) trait Motion {
 
 /// The polls of one kind in one tenure.
 pub(crate) struct Panel<Link> {
-    begun: AtomicU64,
-    /// The number of the last poll that succeeded.
-    passed: watch::Sender<u64>,
-    /// Holding it is the turn to poll.
+    rounds: SharedRounds,
+    /// Each poll works on a copy, because slow polls overlap.
     witnesses: Mutex<Roll<Link>>,
 }
 
+#[derive(Clone)]
 struct Roll<Link> {
     /// That of the cluster map from which the links were made.
     revision: Option<u64>,
     /// The quickest first.
-    links: Vec<(ServerId, String, Link)>,
+    links: Vec<Arc<(ServerId, String, Link)>>,
+    polls: u64,
+    /// How long the last poll waited for its first answer.
+    quickest: Duration,
 }
 
 /// How a caller's poll ended.
@@ -63,8 +69,9 @@ pub(crate) enum Polled {
 
 impl<Link> Default for Panel<Link> {
     fn default() -> Self {
-        let witnesses = Mutex::new(Roll { revision: None, links: Vec::new() });
-        Self { begun: AtomicU64::new(0), passed: watch::Sender::new(0), witnesses }
+        let witnesses =
+            Mutex::new(Roll { revision: None, links: Vec::new(), polls: 0, quickest: Duration::ZERO });
+        Self { rounds: SharedRounds::default(), witnesses }
     }
 }
 
@@ -75,19 +82,33 @@ impl<Link: Clone> Panel<Link> {
         cluster: &Service,
         motion: &impl Motion<Link = Link>,
     ) -> Result<Polled, NotLeader> {
-        let (too_early, mut passed) = (self.begun.load(SeqCst), self.passed.subscribe());
-        let mut roll = tokio::select! {
-            biased;
-            Ok(()) = passed.wait_for(|&number| number > too_early).map_ok(drop) => return Ok(Polled::Passed),
-            roll = self.witnesses.lock() => roll,
+        let passes = |polled: &Result<_, _>| matches!(polled, Ok(Polled::Passed | Polled::PassedByHalf));
+        // Only the caller who polls needs room for that large future.
+        let poll = async { Box::pin(self.poll_now(cluster, motion)).await };
+        self.rounds.share(poll, passes).await.unwrap_or(Ok(Polled::Passed))
+    }
+
+    async fn poll_now(
+        &self,
+        cluster: &Service,
+        motion: &impl Motion<Link = Link>,
+    ) -> Result<Polled, NotLeader> {
+        let mut roll = {
+            let mut shared = self.witnesses.lock();
+            shared.refresh(cluster, motion)?;
+            shared.polls += 1;
+            shared.clone()
         };
-        let number = self.begun.fetch_add(1, SeqCst) + 1;
-        roll.refresh(cluster, motion)?;
         let needed = motion.needed(roll.links.len());
-        if !roll.call(motion, needed, number.is_multiple_of(POLLS_PER_SPARE)).await {
+        let has_passed = roll.call(motion, needed, roll.polls.is_multiple_of(POLLS_PER_SPARE)).await;
+        let mut shared = self.witnesses.lock();
+        if shared.revision == roll.revision {
+            shared.links.clone_from(&roll.links);
+            shared.quickest = roll.quickest;
+        }
+        if !has_passed {
             return Ok(Polled::Failed);
         }
-        self.passed.send_replace(number);
         Ok(if needed * 2 >= roll.links.len() { Polled::PassedByHalf } else { Polled::Passed })
     }
 }
@@ -97,11 +118,14 @@ impl<Link: Clone> Roll<Link> {
         let map = cluster.roster()?;
         if self.revision.replace(map.revision) != Some(map.revision) {
             let mut wanted = map.witnesses();
-            self.links.retain(|(id, address, _)| {
+            self.links.retain(|link| {
+                let (id, address, _) = &**link;
                 wanted.get(address) == Some(id) && wanted.remove(address).is_some()
             });
             self.links.extend(
-                wanted.into_iter().map(|(address, id)| (id, address.clone(), motion.connect(id, address))),
+                wanted
+                    .into_iter()
+                    .map(|(address, id)| Arc::new((id, address.clone(), motion.connect(id, address)))),
             );
         }
         Ok(())
@@ -114,7 +138,9 @@ impl<Link: Clone> Roll<Link> {
             }
             index
         };
-        let (began, mut patience) = (Instant::now(), HEDGE_AFTER);
+        let began = Instant::now();
+        let mut patience =
+            (std::mem::take(&mut self.quickest) * HEDGE_AFTER_QUICKEST).clamp(HEDGE_AFTER, POLL_TIMEOUT / 8);
         let (mut calls, mut agreed, mut asked) = (FuturesUnordered::new(), Vec::new(), 0);
         while agreed.len() < needed && began.elapsed() < POLL_TIMEOUT {
             let wider = (asked * 2).max(needed + usize::from(has_spare)).min(self.links.len());
@@ -124,6 +150,9 @@ impl<Link: Clone> Roll<Link> {
             while agreed.len() < needed
                 && let Ok(Some(index)) = timeout_at(deadline, calls.next()).await
             {
+                if agreed.is_empty() {
+                    self.quickest = began.elapsed();
+                }
                 agreed.push(index);
             }
             patience *= 2;
