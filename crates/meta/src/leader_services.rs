@@ -190,16 +190,19 @@ impl LeaderServices {
                     return namespace.handle(asker, request).await;
                 }
                 let began = Instant::now();
-                let confirmation = match &request {
-                    protocol::namespace::Request::Cached(Cached { errand: CacheErrand::Confirm, .. }) => {
-                        self.witnesses.confirm_with_voters().left_future()
-                    }
-                    _ => self.witnesses.confirm().right_future(),
+                let only_confirms = matches!(
+                    request,
+                    protocol::namespace::Request::Cached(Cached { errand: CacheErrand::Confirm, .. })
+                );
+                let confirmation = match only_confirms {
+                    true => self.witnesses.confirm_with_voters().left_future(),
+                    false => self.witnesses.confirm().right_future(),
                 };
                 let (reply, ()) = try_join(namespace.handle(asker, request), confirmation).await?;
                 self.witnesses.outgrow().await?;
-                // A lock may be granted long after it was asked for.
-                if began.elapsed() > LONG_WAIT {
+                // A lock may be granted long after it was asked for. A cache's confirmation speaks only of the time when
+                // it was sent, however long it has taken.
+                if began.elapsed() > LONG_WAIT && !only_confirms {
                     self.witnesses.confirm().await?;
                 }
                 Ok(reply)
