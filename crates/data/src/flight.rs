@@ -18,20 +18,21 @@ use parking_lot::Mutex;
 use protocol::quorum::outlasts_two_old_disks;
 use protocol::store::{Learn, OfferCursor, Refusal, Write, WriteMode};
 use protocol::users::Limit;
-use protocol::{FencingToken, Header, Sabotage, Seat, Seats, Timestamp, Truncation, sabotaged};
+use protocol::{FencingToken, Header, RecordKind, Sabotage, Seat, Seats, Timestamp, Truncation, sabotaged};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 use transport::{Message, ReplySink};
 
+use crate::dispatch::Placement;
 use crate::exposure::OpenTail;
 use crate::round::{Round, Stop};
-use crate::seating::Seating;
 use crate::sending::{Heard, Outcome, Phase, Sending};
 use crate::servers::GroupConns;
 use crate::stragglers::{self, Choice};
 use crate::{Error, Servers};
 use link::health::{LEAST_COST, Threshold};
 use link::peer::{RpcError, SentWrite, Trailing};
+use link::window::{Booking, FRAGMENT_BYTES_MIN};
 
 /// How long a write waits before it asks again those that failed.
 pub(crate) const RETRY: Duration = Duration::from_millis(100);
@@ -94,6 +95,8 @@ struct State {
     began: Instant,
     latest: Option<Instant>,
     heard_from: Seats,
+    /// See [`Placement::patience`].
+    patience: Duration,
     /// What ends the attempt, whatever the other members say.
     stop: Option<Stop>,
     /// The members that have yet to be told of the epoch, and those that have been.
@@ -125,6 +128,8 @@ struct Slot {
     fragment: Bytes,
     cursor: Option<OfferCursor>,
     sent: Option<SentWrite>,
+    /// Its place in the member's window, until that answers.
+    booking: Option<Booking>,
     /// Waits for a deferred fragment's turn.
     deferral: Option<Task>,
     trailing: Option<Trailing>,
@@ -147,17 +152,52 @@ impl Sender {
         held_back: &Arc<Mutex<HeldBack>>,
         phase: Phase,
     ) -> Self {
-        let Choice { mut seating, mut deferred, mut outliers, usual_time } =
-            stragglers::choose(roster, header.stripe.code, phase == Phase::Offer);
-        // A compaction needs every member. One that skipped a slow member would block the next until a new epoch had settled it.
-        if header.is_compaction() {
-            (deferred, outliers) = Default::default();
-            seating = Seating::whole(header.stripe.code);
+        Self::placed(servers, roster, header, fragments, held_back, phase, None)
+    }
+
+    /// The same for a claim, a flush or a release. It is an offer if it `may_offer`, and that should take one round. A flush first
+    /// [waits for room](crate::dispatch).
+    pub(crate) async fn for_stream(
+        servers: &Servers,
+        roster: &Arc<GroupConns>,
+        header: &Header,
+        fragments: &[Bytes],
+        held_back: &Arc<Mutex<HeldBack>>,
+        may_offer: bool,
+    ) -> Self {
+        let placement = match header.kind {
+            RecordKind::Flush => Some(servers.place(roster, &header.stripe).await),
+            _ => None,
+        };
+        let begin = |phase| {
+            Self::placed(servers, roster, header.clone(), fragments, held_back, phase, placement.as_ref())
+        };
+        let offer = may_offer.then(|| begin(Phase::Offer)).filter(Self::expects_one_round);
+        let sender = offer.unwrap_or_else(|| begin(Phase::Stage));
+        let mut state = sender.0.state.lock();
+        for (seat, booking) in placement.into_iter().flat_map(|it| it.bookings) {
+            state.slots[seat.index()].booking = (!state.sending.deferred().contains(seat)).then_some(booking);
         }
+        drop(state);
+        sender
+    }
+
+    fn placed(
+        servers: &Servers,
+        roster: &Arc<GroupConns>,
+        header: Header,
+        fragments: &[Bytes],
+        held_back: &Arc<Mutex<HeldBack>>,
+        phase: Phase,
+        placement: Option<&Placement>,
+    ) -> Self {
+        let Choice { seating, deferred, outliers, usual_time } =
+            stragglers::choose(roster, &header, phase == Phase::Offer, placement.map(|it| &it.seating));
         let slot = |seat: Seat| Slot {
             fragment: fragments.get(seat.index()).cloned().unwrap_or_default(),
             cursor: roster.peer(seat).cursor().map(|(cursor, _)| cursor),
             sent: None,
+            booking: None,
             deferral: None,
             trailing: None,
         };
@@ -174,6 +214,7 @@ impl Sender {
             stage: Stage::Over,
             began: Instant::now(),
             latest: None,
+            patience: placement.map_or(Duration::ZERO, |it| it.patience),
             heard_from: Seats::default(),
             stop: None,
             behind: Seats::default(),
@@ -236,6 +277,10 @@ impl Sender {
 
     pub(crate) fn expects_one_round(&self) -> bool {
         self.0.state.lock().sending.expects_one_round()
+    }
+
+    pub(crate) fn is_offer(&self) -> bool {
+        self.0.state.lock().sending.phase() == Phase::Offer
     }
 
     pub(crate) fn clocks(&self) -> Vec<Timestamp> {
@@ -345,6 +390,9 @@ impl Sender {
         if has_stragglers {
             Tails::add(flight);
         }
+        if has_stragglers && flight.is_windowed() {
+            flight.servers.host().detach(Flight::replace_overdue(Arc::downgrade(flight)));
+        }
     }
 }
 
@@ -358,6 +406,7 @@ impl Drop for Sender {
         for slot in &mut state.slots {
             // A request that has left is still answered, so that its server's gauge sees how long it took.
             slot.sent.take_if(SentWrite::withdraw);
+            slot.booking.take_if(|_| slot.sent.is_none());
             (slot.fragment, slot.deferral, slot.trailing) = Default::default();
         }
     }
@@ -383,7 +432,7 @@ impl State {
     /// When those that have not answered are late beside those that have. When all are slow the cluster is busy, and a
     /// hedge would make it busier.
     fn overdue_at(&self) -> Option<Instant> {
-        self.latest.map(|latest| latest + (latest - self.began))
+        self.latest.map(|latest| (latest + (latest - self.began)).max(self.began + self.patience))
     }
 }
 
@@ -392,12 +441,14 @@ impl ReplySink for Flight {
         let (seat, now) = (Seat(tag as u8), Instant::now());
         self.step(|state| {
             let Some(mut sent) = state.slots[seat.index()].sent.take() else { return };
+            let booking = state.slots[seat.index()].booking.take();
             if !state.heard_from.contains(seat) {
                 state.heard_from.insert(seat);
                 state.latest = Some(now);
             }
             match sent.conclude(reply, now) {
                 Ok(ack) => {
+                    booking.into_iter().for_each(|booking| booking.note_answered(now));
                     self.roster.note_entered(seat);
                     self.servers.exposure().note_position(self.roster.peer(seat).server(), ack.position);
                     state.sending.note_ack(seat, &ack);
@@ -461,7 +512,7 @@ impl Flight {
             group,
             header: self.header.clone(),
             priority,
-            marks: peer.take_marks(),
+            marks: Vec::new(),
             mode,
             cut: self.cut,
             is_write_back: self.is_write_back,
@@ -469,9 +520,16 @@ impl Flight {
             usual_time: self.usual_time,
         };
         slot.deferral = None;
+        if write.mode.has_bulk() && self.is_booked(&slot.fragment) {
+            let now = Instant::now();
+            slot.booking.get_or_insert_with(|| peer.window.book(slot.fragment.len(), now)).note_sent(now);
+        }
         match peer.write(write, &slot.fragment, self.clone(), seat) {
             Ok(sent) => slot.sent = Some(sent),
-            Err(miss) => self.note_miss(state, seat, miss),
+            Err(miss) => {
+                slot.booking = None;
+                self.note_miss(state, seat, miss)
+            }
         }
     }
 
@@ -513,13 +571,41 @@ impl Flight {
         state.sending.note_miss(seat, refusal == Some(&Refusal::Full));
     }
 
+    /// Whether it is a flush that has found room in the window of every seat that it fills.
+    fn is_windowed(&self) -> bool {
+        self.header.kind == RecordKind::Flush && self.header.stripe.code.spares() > 0
+    }
+
+    /// Whether its fragments count in their servers' windows. A stream begins with a synchronous write, which so gives the
+    /// first samples.
+    fn is_booked(&self, fragment: &Bytes) -> bool {
+        self.header.kind == RecordKind::Flush
+            || self.servers.options().write_behind.is_some() && fragment.len() >= FRAGMENT_BYTES_MIN
+    }
+
+    /// Gives a flush's overdue fragments to free seats. After about 2 s the members count its holders themselves, and each
+    /// fragment that is missing then is healed from k others.
+    async fn replace_overdue(tail: Weak<Self>) {
+        let Some(due) = tail.upgrade().and_then(|flight| flight.state.lock().overdue_at()) else { return };
+        sleep_until(due).await;
+        let Some(flight) = tail.upgrade() else { return };
+        flight.step(|state| {
+            if state.may_replace {
+                state.sending.stragglers().iter().for_each(|seat| state.sending.replace(seat));
+            }
+        });
+    }
+
     /// Adds a straggler's fragment to its server's backlog, or else says that the write must wait. This is the backpressure
     /// that a quorum would otherwise remove: the write waits while a healthy server's backlog is full. It never waits for an
     /// outlier, whose deferred fragment is given up instead if its whole budget is used.
     fn trail(&self, seat: Seat, deadline: Instant) -> bool {
         let State { sending, slots, may_replace, .. } = &mut *self.state.lock();
         let (peer, slot, now) = (self.roster.peer(seat), &mut slots[seat.index()], Instant::now());
-        let (backlog, budget) = (peer.trailing(), self.servers.options().trailing_budget);
+        // A stream's claims have no bytes, and the windows bound its flushes.
+        let backlog =
+            if self.header.is_claim_or_release() || self.is_windowed() { 0 } else { peer.trailing() };
+        let budget = self.servers.options().trailing_budget;
         let (has_room, is_deferred) = (backlog < budget / HEALTHY_SHARE, sending.deferred().contains(seat));
         let is_outlier = !has_room && self.outliers().contains(seat);
         if is_deferred && (is_outlier && backlog >= budget || peer.reading(now).down) {
@@ -559,6 +645,7 @@ impl Flight {
         for seat in (Seats::all(self.header.stripe.code) - stragglers).iter() {
             let slot = &mut state.slots[seat.index()];
             (slot.deferral, slot.trailing) = Default::default();
+            slot.booking.take_if(|_| slot.sent.is_none());
             if !state.may_replace {
                 slot.fragment = Bytes::new();
             }

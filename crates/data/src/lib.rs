@@ -11,6 +11,7 @@ mod changes;
 mod claims_met;
 mod compact;
 mod degraded_read;
+mod dispatch;
 mod error;
 mod exposure;
 mod fan_out;
@@ -44,6 +45,7 @@ mod write;
 mod write_order;
 
 pub use changes::{Changes, Moment};
+pub use dispatch::tunable;
 pub use error::{Error, Result};
 pub use exposure::Exposure;
 pub use file::claim::{Claim, Right};

@@ -229,7 +229,8 @@ impl<'a, C: Call<Request = Request>> Round<'a, C> {
 
     /// Tells a member of our epoch. If it knows a later one, it says so.
     pub(crate) fn probe(&mut self, seat: Seat) {
-        self.probes.push(self.send_probe(seat).map(move |reply| (seat, reply)).boxed());
+        let reply = self.roster.peer(seat).teach(Learn(self.roster.group.clone()));
+        self.probes.push(reply.map(move |reply| (seat, reply)).boxed());
     }
 
     /// The same, unless another round is probing that server or has just done so.
@@ -244,11 +245,8 @@ impl<'a, C: Call<Request = Request>> Round<'a, C> {
             }
             (seat, reply)
         };
-        self.probes.push(self.send_probe(seat).map(end_turn).boxed());
-    }
-
-    fn send_probe(&self, seat: Seat) -> impl Future<Output = Reply<Learn>> + Send + use<C> {
-        self.roster.peer(seat).call(Learn(self.roster.group.clone()), Bytes::new())
+        let reply = self.roster.peer(seat).call(Learn(self.roster.group.clone()), Bytes::new());
+        self.probes.push(reply.map(end_turn).boxed());
     }
 }
 

@@ -41,6 +41,7 @@ impl Fitness {
 }
 
 /// The seats of one record on its way.
+#[derive(Clone)]
 pub(crate) struct Seating {
     code: Code,
     /// They are sent nothing unless they are called up. The best is first.

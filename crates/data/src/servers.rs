@@ -143,6 +143,8 @@ struct Shared {
     /// Each write that has returned, but is not yet marked, holds a receiver.
     unfinished: watch::Sender<()>,
     tails: Tails,
+    /// Held while a flush chooses its seats and books their windows, so that two do not take the same room.
+    placing: Mutex<()>,
     exposure: Exposure,
     lull: Lull,
 }
@@ -255,6 +257,7 @@ impl Servers {
             watcher: Watcher::default(),
             unfinished: watch::Sender::new(()),
             tails: Tails::default(),
+            placing: Mutex::default(),
             exposure: Exposure::default(),
             lull: Lull::default(),
         }))
@@ -289,6 +292,10 @@ impl Servers {
 
     pub(crate) fn lull(&self) -> &Lull {
         &self.0.lull
+    }
+
+    pub(crate) fn placing(&self) -> &Mutex<()> {
+        &self.0.placing
     }
 
     pub(crate) fn tails(&self) -> &Tails {

@@ -14,7 +14,7 @@
 use std::cmp::Reverse;
 use std::time::Duration;
 
-use protocol::{Seat, Seats};
+use protocol::{Header, Seat, Seats};
 
 use crate::seating::{Fitness, Seating};
 use crate::servers::GroupConns;
@@ -31,9 +31,15 @@ pub(crate) struct Choice {
     pub(crate) usual_time: Duration,
 }
 
-/// An offer needs k + 2 members to spare itself a second round, so it defers one fewer.
-pub(crate) fn choose(roster: &GroupConns, code: layout::Code, is_offer: bool) -> Choice {
-    let now = tokio::time::Instant::now();
+/// An offer needs k + 2 members to spare itself a second round, so it defers one fewer. A flush has been
+/// [`placed`](crate::dispatch) already.
+pub(crate) fn choose(
+    roster: &GroupConns,
+    header: &Header,
+    is_offer: bool,
+    placed: Option<&Seating>,
+) -> Choice {
+    let (code, now) = (header.stripe.code, tokio::time::Instant::now());
     let readings = Vec::from_iter(code.seats().map(|seat| roster.peer(seat).reading(now)));
     let (usual_time, usual_rate) =
         (median_write_time(&readings[..code.filled()]), Reading::median(&readings));
@@ -41,7 +47,20 @@ pub(crate) fn choose(roster: &GroupConns, code: layout::Code, is_offer: bool) ->
         .seats()
         .filter(|seat| readings[seat.index()].is_outlier(usual_rate, Threshold::TO_AVOID))
         .collect();
+    let undeferred = |seating, outliers| Choice { seating, deferred: Vec::new(), outliers, usual_time };
+    // A compaction needs every member. One that skipped a slow member would block the next until a new epoch had settled it.
+    if header.is_compaction() {
+        return undeferred(Seating::whole(code), Seats::default());
+    }
+    // Its seats all have room in their windows, so it waits for any that is not down.
+    if let Some(seating) = placed.filter(|_| code.spares() > 0) {
+        return undeferred(seating.clone(), outliers.iter().filter(|it| readings[it.index()].down).collect());
+    }
     let seating = Seating::choose(code, |seat| Fitness::of(&readings[seat.index()], usual_time));
+    // These have no bytes to hold back.
+    if header.is_claim_or_release() {
+        return undeferred(seating, outliers);
+    }
     // A quorum may need every seat of the core that is filled. A spare seat's fragment needs the others, which a write need not keep.
     let may_wait = match code.spares() {
         0 => Seats::all(code),

@@ -13,6 +13,7 @@ pub mod peer;
 mod per_user;
 pub mod target;
 pub mod turns;
+pub mod window;
 
 pub use cap_cache::CapCache;
 pub use identity::Identity;

@@ -6,11 +6,13 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use cue::Cue;
+use futures::FutureExt;
+use futures::future::OptionFuture;
 use host::Host;
 use parking_lot::Mutex;
 use protocol::position::Position;
 use protocol::store::{
-    Ack, Answer, Envelope, Marks, OfferCursor, ReadClock, Refusal, Request, SyncMarks, Write,
+    Ack, Answer, Envelope, Learn, Marks, OfferCursor, ReadClock, Refusal, Request, SyncMarks, Write,
 };
 use protocol::users::ROOT;
 use protocol::wire::{self, Call};
@@ -23,6 +25,7 @@ use crate::CapCache;
 use crate::health::{Health, Reading, Wait};
 use crate::target::Target;
 use crate::turns::Turns;
+use crate::window::Window;
 
 /// Marks wait for a write to ride on, until their client has paused for this long...
 const MARK_DELAY: Duration = Duration::from_millis(200);
@@ -75,11 +78,14 @@ pub struct Peer {
     mount: Option<ClientId>,
     link: Link,
     /// For questions about a size while `link` is busy, where they would wait for seconds behind fragments. Also for
-    /// the time, which a reader asks while its own read-ahead fills `link`, and the renewals of watches.
+    /// the time, which a reader asks while its own read-ahead fills `link`, and the renewals of watches. And for the
+    /// headers that a stream waits for while its own flushes fill `link`: see [`Self::link_for`].
     bypass: Link,
     /// A guest's.
     cap_cache: Option<Arc<CapCache>>,
     gauge: Mutex<Health>,
+    /// The large fragments that it has yet to answer, if this client writes behind.
+    pub window: Window,
     /// Told when a gauged call ends.
     pub call_ended: Notify,
     /// Spaces out the probes of rounds that are stuck.
@@ -118,6 +124,7 @@ impl Peer {
             bypass: link(),
             cap_cache,
             gauge: Mutex::new(Health::new(Instant::now())),
+            window: Window::default(),
             call_ended: Notify::new(),
             probe_turns: Turns::default(),
             turn: Default::default(),
@@ -158,10 +165,11 @@ impl Peer {
         futures::TryFutureExt::inspect_err(reply, move |miss| log_miss::<C>(server, miss))
     }
 
-    /// Sends a write with no future: its reply goes to the sink, which passes it to [`SentWrite::conclude`].
+    /// Sends a write with no future: its reply goes to the sink, which passes it to [`SentWrite::conclude`]. The queued marks
+    /// ride along.
     pub fn write(
         self: &Arc<Self>,
-        write: Write,
+        mut write: Write,
         fragment: &Bytes,
         sink: Arc<dyn ReplySink>,
         seat: Seat,
@@ -170,7 +178,15 @@ impl Peer {
         let gauged = write.mode.has_bulk().then(|| Waiting::begin(self.clone(), Wait::Answer));
         let bulk = if gauged.is_some() { fragment.clone() } else { Bytes::new() };
         let mut sent = SentWrite { peer: self.clone(), ticket: None, gauged, bytes: bulk.len() };
-        match self.link.send(self.message(write.into(), bulk), sink, seat.0.into()) {
+        let is_header = write.header.is_claim_or_release() || !write.mode.has_bulk();
+        let link = if is_header && self.window.is_busy() {
+            &self.bypass
+        } else {
+            // Marks keep to one connection, so that they arrive before this client's later reads.
+            write.marks = self.take_marks();
+            &self.link
+        };
+        match link.send(self.message(write.into(), bulk), sink, seat.0.into()) {
             Ok(ticket) => sent.ticket = Some(ticket),
             Err(error) => _ = sent.conclude(Err(error), Instant::now())?,
         }
@@ -201,7 +217,18 @@ impl Peer {
         *known = Some((newer.unwrap_or(cursor), now));
     }
 
+    /// Tells the server of an epoch, ahead of whatever is asked next on either connection.
+    pub fn teach(&self, learn: Learn) -> impl Future<Output = Reply<Learn>> + Send + use<> {
+        let message = || self.message(learn.clone().into(), Bytes::new());
+        let ahead_of_headers = OptionFuture::from(self.window.is_busy().then(|| self.bypass.call(message())));
+        futures::future::join(self.call(learn, Bytes::new()), ahead_of_headers).map(|(reply, _)| reply)
+    }
+
+    /// A stream stops when its claims run out, so the steps of a claim overtake flushed fragments.
     fn link_for(&self, request: &Request) -> &Link {
+        if matches!(request, Request::Reserve(_) | Request::Prime(_)) && self.window.is_busy() {
+            return &self.bypass;
+        }
         if matches!(request, Request::ReadClock(_) | Request::Renew(_) | Request::Vouch(_)) {
             return &self.bypass;
         }

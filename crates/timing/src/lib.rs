@@ -38,6 +38,7 @@ stages! {
     RecordEncode = "record_encode": "Parity and checksums for one record",
     RecordTurn = "record_turn": "A record's wait for earlier records, and for the file to be widened",
     RecordQuorum = "record_quorum": "A record, from its first attempt until enough servers have it",
+    RecordWindow = "record_window": "A flushed record's wait in the client for room in its servers' windows",
     FragmentWrite = "fragment_write": "One fragment, from its queueing in the client to its acknowledgement",
     StoreAdmit = "store_admit": "A fragment's wait in the server for its turn, for room and for readers' leases",
     StoreApply = "store_apply": "Checking a fragment, and entering it in the tables",

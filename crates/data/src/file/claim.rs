@@ -28,7 +28,7 @@ use super::filling::Filling;
 use super::thaw::AcceptTimes;
 use crate::flight::{HeldBack, RETRY, Sender};
 use crate::round::{Attempts, Event, Round, Stop};
-use crate::sending::{Outcome, Phase};
+use crate::sending::Outcome;
 use crate::servers::GroupConns;
 use crate::watches::SessionTerm;
 use crate::write::Draft;
@@ -261,12 +261,10 @@ impl File {
         may_offer: bool,
     ) -> std::result::Result<Option<Version>, Stop> {
         let servers = self.servers();
-        let begin = |phase| Sender::new(servers, roster, header.clone(), fragments, held_back, phase);
         let may_offer =
             may_offer && takes_offers(roster.group.code) && servers.prime(roster, header.stripe.code).await?;
-        let offer = may_offer.then(|| begin(Phase::Offer)).filter(Sender::expects_one_round);
-        let is_offer = offer.is_some();
-        let sender = offer.unwrap_or_else(|| begin(Phase::Stage));
+        let sender = Sender::for_stream(servers, roster, header, fragments, held_back, may_offer).await;
+        let is_offer = sender.is_offer();
         let (outcome, mut heard) = sender.send().await?;
         self.versions().note_stamp(header.version.generation, heard.written);
         let has_rival = heard.overwrites || heard.highest.max(heard.floor) > header.version;

@@ -9,6 +9,7 @@
 //! | `mod.rs` | The calls of a [`Handle`] |
 //! | `table.rs` | Finds the stream for a write, and decides when one should begin |
 //! | `memory.rs` | Bounds what all streams hold |
+//! | `backlog.rs` | Bounds how far one stream runs ahead of the servers |
 //! | `state.rs` | Accepts a write into the records that are being filled |
 //! | `task.rs` | Claims ahead, flushes, and ends the stream |
 //!
@@ -20,6 +21,7 @@
 //!
 //! Lock order: the session's state, [`table::Streams`], a stream's state.
 
+mod backlog;
 pub(super) mod memory;
 mod state;
 pub(super) mod table;

@@ -12,13 +12,11 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
+use super::backlog::Backlog;
 use super::memory::Memory;
 
 /// A record is about this long, unless its claim or its stream ends first.
 const RECORD_BYTES: u64 = 4 << 20;
-/// A stream accepts a write only within this distance of the end of its furthest record that has landed. A record that later
-/// ones have overtaken no longer counts. So this must exceed the largest chunk, or one slow group would stop the stream.
-const WINDOW_BYTES: u64 = 24 << 20;
 
 /// What became of a write that was offered to a stream.
 #[derive(PartialEq, Eq)]
@@ -71,8 +69,7 @@ pub(super) struct State {
     pub is_blocked: bool,
     pub filling: Option<Record>,
     pub in_flight: usize,
-    /// The end of the furthest record that has landed.
-    pub landed: u64,
+    pub backlog: Backlog,
     /// When a record last landed, or was sent while none was in flight.
     pub last_progress: Instant,
     writes: u32,
@@ -157,7 +154,7 @@ impl Stream {
             is_blocked: false,
             filling: None,
             in_flight: 0,
-            landed: start,
+            backlog: Backlog::new(start),
             last_progress: Instant::now(),
             writes: 0,
         };
@@ -194,7 +191,7 @@ impl Stream {
             Phase::Retired | Phase::Ended => return Offer::Refused,
         }
         let records = match state.right_until(end) {
-            Right::Stands if offset - state.landed >= WINDOW_BYTES => return Offer::Wait,
+            Right::Stands if !state.backlog.admits(offset) => return Offer::Wait,
             Right::Stands => state.next_records(writer, end),
             Right::Pending => {
                 self.news.notify_one();

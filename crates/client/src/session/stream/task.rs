@@ -21,9 +21,6 @@ use crate::session::Handle;
 use crate::session::handle::Watch;
 use crate::{Error, File};
 
-/// A stream claims twice as far ahead as it has come, up to this. Under load a claim waits behind the stream's own records,
-/// so this is more than the stream's window.
-const AHEAD_BYTES_MAX: u64 = 48 << 20;
 /// A stream ends once it has had no write for this long.
 const IDLE_MAX: Duration = Duration::from_secs(2);
 /// A record is flushed after this long, even if it is not full.
@@ -32,9 +29,10 @@ const RECORD_AGE_MAX: Duration = Duration::from_secs(5);
 const TICK: Duration = Duration::from_millis(500);
 
 impl State {
-    /// Where the claims that it should ask for now begin.
+    /// Where the claims that it should ask for now begin. It claims twice as far ahead as it has come, but no further than it could
+    /// write in one burst. More would only reach into the next rank's slab, and each such claim must be stored and then released.
     fn next_claims(&self, layout: &Layout) -> Vec<u64> {
-        let ahead = AHEAD_BYTES_MAX.min(2 * (self.frontier - self.start));
+        let ahead = self.backlog.limit().min(2 * (self.frontier - self.start));
         let goal = self.wanted.max(self.frontier + ahead).min(MAX_FILE_SIZE);
         let starts = successors(Some(self.claimed_until()), |&start| Some(layout.chunk_at(start).end));
         let most = if self.is_blocked { 0 } else { (CHUNKS_AHEAD_MAX + 1).saturating_sub(self.claims.len()) };
@@ -148,6 +146,7 @@ impl Stream {
             state.last_progress = Instant::now();
         }
         state.in_flight += 1;
+        let departure = state.backlog.depart(record.room.start..state.frontier.min(record.room.end));
         let (stream, watch, file) = (self.clone(), handle.0.watch.clone(), handle.file().clone());
         handle.0.watch.session.host.detach(async move {
             let Record { claim, bytes, charge, accepted, .. } = record;
@@ -159,7 +158,8 @@ impl Stream {
             if has_failed {
                 stream.stop_accepting(state);
             }
-            (state.in_flight, state.landed) = (state.in_flight - 1, state.landed.max(range.end));
+            state.in_flight -= 1;
+            state.backlog.land(departure);
             state.last_progress = Instant::now();
             stream.progress.notify_waiters();
         });

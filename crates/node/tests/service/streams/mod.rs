@@ -1,6 +1,8 @@
-//! Sequential writes that return from memory, under claims. `faults` has what happens when a holder or a server fails.
+//! Sequential writes that return from memory, under claims. `faults` has what happens when a holder or a server fails, and
+//! `flow` where the bytes go when servers differ in speed.
 
 mod faults;
+mod flow;
 mod random;
 
 use std::ops::Range;

@@ -1,0 +1,142 @@
+//! Flow control for flushes: when a record leaves the client, and for which seats.
+//!
+//! A synchronous writer has one record in flight, so it limits itself. A stream that is written behind has many, and nobody waits for
+//! any one of them. What counts is that every server stays busy and no queue grows long. So a flush waits in the client until each
+//! seat that it would fill has room in its server's [window](link::window), and it chooses those seats only then. A server that
+//! answers twice as fast has room twice as often, and so the job goes at the sum of the servers' speeds.
+//!
+//! - A window has room while one more fragment should be answered within [`TARGET`]. It always has room for one. Until the server has
+//!   answered, it has room for no more, which bounds what a slow or dead server can be sent before it is found out.
+//! - A record keeps to the first k + m seats, where it is cheapest to read, except for those that miss the target and are slower than
+//!   most. A spare seat takes the place of one only if it is clearly quicker.
+//! - Each record waits by itself, so one that is bound for a slow group holds up no other.
+//!
+//! `journal/flow-control.md` has the measurements.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use layout::{Code, Stripe};
+use link::health::Threshold;
+use link::window::{Booking, Load};
+use protocol::{Seat, Seats};
+use tokio::time::{Instant, timeout};
+
+use crate::Servers;
+use crate::seating::{Fitness, Seating};
+use crate::servers::GroupConns;
+
+/// Temporary, for trials on separate machines.
+pub fn tunable(name: &str, usual: f64) -> f64 {
+    std::env::var(name).ok().and_then(|it| it.parse().ok()).unwrap_or(usual)
+}
+
+/// How long a fragment may be expected to take. It is several commits of a busy disk, so that a server always has the next at hand.
+static TARGET: std::sync::LazyLock<Duration> =
+    std::sync::LazyLock::new(|| Duration::from_secs_f64(tunable("STRIPELINE_TARGET_MS", 300.0) / 1e3));
+/// A spare seat's time counts this many times, because its fragment costs the writer an encoding and each reader a decoding.
+static SPARE_PENALTY: std::sync::LazyLock<f64> =
+    std::sync::LazyLock::new(|| tunable("STRIPELINE_SPARE_PENALTY", 1.5));
+/// A record's target grows by [`TARGET`] each time that it has waited this long. It needs room at twenty servers at once, so younger
+/// records of other groups could otherwise starve it.
+const AGING: Duration = Duration::from_secs(1);
+/// A record waits no longer for a server that has been silent for this long. Only a record in flight finds out that its group has
+/// moved on to other members.
+const SILENCE_MAX: Duration = Duration::from_secs(3);
+/// A waiting record looks again when its slowest seat answers, or after this long, because a spare seat may have become quicker.
+const RECHECK: Duration = Duration::from_millis(25);
+/// A flush is hedged, or confirmed in a second round, only once it has taken this many times as long as expected.
+const PATIENCE_FACTOR: u32 = 3;
+
+/// The seats that a flush may be sent to now.
+pub(crate) struct Placement {
+    pub(crate) seating: Seating,
+    pub(crate) bookings: Vec<(Seat, Booking)>,
+    /// No member is overdue before this.
+    pub(crate) patience: Duration,
+}
+
+/// What a record can expect of one seat.
+#[derive(Clone, Copy, Default)]
+struct Prospect {
+    load: Load,
+    time: Duration,
+    /// Its server is down or full.
+    is_useless: bool,
+}
+
+impl Prospect {
+    fn has_room(&self, target: Duration) -> bool {
+        self.load.outstanding == 0
+            || self.load.seconds_per_byte.is_some() && self.time <= target
+            || self.is_useless
+            || self.load.quiet >= SILENCE_MAX
+    }
+}
+
+impl Servers {
+    /// Waits until a flush may be sent.
+    pub(crate) async fn place(&self, roster: &Arc<GroupConns>, stripe: &Stripe) -> Placement {
+        let (began, _timer) = (Instant::now(), timing::Stage::RecordWindow.begin());
+        loop {
+            let target = TARGET.mul_f64(1.0 + began.elapsed().div_duration_f64(AGING));
+            match self.try_place(roster, stripe, target) {
+                Ok(placement) => return placement,
+                Err(slowest) => _ = timeout(RECHECK, roster.peer(slowest).call_ended.notified()).await,
+            }
+        }
+    }
+
+    /// Fails with the slowest seat that has no room.
+    fn try_place(&self, roster: &GroupConns, stripe: &Stripe, target: Duration) -> Result<Placement, Seat> {
+        let _alone = self.placing().lock();
+        let (code, now) = (stripe.code, Instant::now());
+        let prospects = prospects(roster, stripe, now);
+        let (seating, of) = (choose(code, &prospects), |seat: Seat| prospects[seat.index()]);
+        let roomy: Seats = seating.filled().iter().filter(|&seat| of(seat).has_room(target)).collect();
+        let mut crowded = seating.filled() - roomy;
+        // With no spare seats, a record goes without its few far slower members: see `stragglers`.
+        if code.spares() == 0 && (1..code.losses()).contains(&crowded.len()) {
+            crowded = crowded - roster.outliers(Threshold::TO_AVOID);
+        }
+        if let Some(slowest) = crowded.iter().max_by_key(|&seat| of(seat).time) {
+            return Err(slowest);
+        }
+        let book = |seat| (seat, roster.peer(seat).window.book(stripe.sealed_len(seat), now));
+        let usual = median(roomy.iter().map(|seat| of(seat).time)).unwrap_or_default();
+        let patience = PATIENCE_FACTOR * usual.max(*TARGET);
+        Ok(Placement { seating, bookings: roomy.iter().map(book).collect(), patience })
+    }
+}
+
+/// By seat.
+fn prospects(roster: &GroupConns, stripe: &Stripe, now: Instant) -> Vec<Prospect> {
+    let loads = Vec::from_iter(stripe.code.seats().map(|seat| roster.peer(seat).window.load(now)));
+    let usual = median(loads.iter().filter_map(|load| load.seconds_per_byte)).unwrap_or_default();
+    let bytes = stripe.range.len().div_ceil(stripe.code.k());
+    let prospect = |(seat, load): (Seat, Load)| {
+        let reading = roster.peer(seat).reading(now);
+        Prospect { load, time: load.time_for(bytes, usual), is_useless: reading.down || reading.is_full }
+    };
+    stripe.code.seats().zip(loads).map(prospect).collect()
+}
+
+fn choose(code: Code, prospects: &[Prospect]) -> Seating {
+    // If most seats miss the target, the client's own link or the whole cluster is the limit, and other seats would be no better.
+    let usual = median(prospects[..code.filled()].iter().map(|it| it.time)).unwrap_or_default();
+    Seating::choose(code, |seat| {
+        let Prospect { time, is_useless, .. } = prospects[seat.index()];
+        match if code.is_spare(seat) { time.mul_f64(*SPARE_PENALTY) } else { time } {
+            _ if is_useless => Fitness::Useless,
+            // Among spare seats the quickest is taken, since readers have no preference.
+            time if time > usual.max(*TARGET) || code.is_spare(seat) => Fitness::Slow(time),
+            _ => Fitness::Fit,
+        }
+    })
+}
+
+fn median<T: Copy + PartialOrd>(values: impl Iterator<Item = T>) -> Option<T> {
+    let mut values = Vec::from_iter(values);
+    values.sort_by(|a, b| a.partial_cmp(b).expect("times are numbers"));
+    values.get(values.len() / 2).copied()
+}
