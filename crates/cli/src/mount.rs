@@ -146,6 +146,7 @@ impl Mount {
             buffered,
             disjoint,
             write_behind: self.write_behind.then(write_behind_memory),
+            read_ahead_memory: read_ahead_memory(),
             read_only: self.read_only,
             trusts_clocks: self.trust_clocks.unwrap_or_else(|| !host::may_be_frozen()),
             mount: Some(self.name()),
@@ -214,6 +215,15 @@ async fn connect(host: &host::Host, entrance: &Entrance, options: client::Option
 
 /// An eighth of the node's memory. Streams take only what they need of it: about 35 MiB each.
 fn write_behind_memory() -> usize {
+    node_memory() / 8
+}
+
+/// A thirty-second of the node's memory, up to what 128 ranks need for two long blocks each.
+fn read_ahead_memory() -> usize {
+    (node_memory() / 32).clamp(client::Options::default().read_ahead_memory, 2 << 30)
+}
+
+fn node_memory() -> usize {
     let node = rustix::system::sysinfo();
-    node.totalram as usize * node.mem_unit as usize / 8
+    node.totalram as usize * node.mem_unit as usize
 }

@@ -13,6 +13,7 @@ use cue::Cue;
 use futures::future::{BoxFuture, join_all};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
+use layout::Blocks;
 use protocol::store::{Fetch, FetchRun, MAX_RUN_BLOCKS, Priority, Rebuild, split_run};
 use protocol::{GroupId, Header, Seat, Seats, overlap};
 use tokio::time::{Instant, timeout};
@@ -25,20 +26,12 @@ use link::peer::Peer;
 /// Gathering gives up after this many hedges with nobody left to ask.
 const LAST_WAITS: u32 = 8;
 
-/// Verified blocks of one seat's fragment.
-#[derive(Clone)]
-pub(crate) struct Blocks {
-    pub(crate) seat: Seat,
-    pub(crate) blocks: Range<u32>,
-    pub(crate) sealed: Bytes,
-}
-
 #[derive(Clone, Copy)]
 pub(crate) struct Gathering<'a> {
     pub(crate) servers: &'a Servers,
     pub(crate) roster: &'a GroupConns,
     pub(crate) header: &'a Header,
-    /// What need not be fetched.
+    /// What need not be fetched. It has been verified.
     pub(crate) at_hand: &'a [Blocks],
     /// Members that have just answered. If a fragment's own member has not, it is asked last.
     pub(crate) heard: Seats,
@@ -50,7 +43,7 @@ pub(crate) struct Gathering<'a> {
 }
 
 /// Blocks of several seats' fragments, which are to be had from one set of sources.
-pub(crate) type Batch = Vec<(Seat, Range<u32>)>;
+pub(crate) type Batch = layout::Wanted;
 
 impl Gathering<'_> {
     /// Splits up what a read is missing of a record.
@@ -205,26 +198,8 @@ impl Gathering<'_> {
     }
 
     /// Blocks that are at hand, or that lie beyond the end of a short fragment.
-    pub(crate) fn without_asking(&self, seat: Seat, blocks: &Range<u32>) -> Option<Bytes> {
-        let wanted = self.header.stripe.sealed_range(seat, blocks.clone());
-        if wanted.is_empty() {
-            return Some(Bytes::new());
-        }
-        let own = self.at_hand.iter().find(|at_hand| at_hand.seat == seat)?;
-        let held = self.header.stripe.sealed_range(seat, own.blocks.clone());
-        (held.start <= wanted.start && wanted.end <= held.end)
-            .then(|| own.sealed.slice(wanted.start - held.start..wanted.end - held.start))
-    }
-
-    /// Decodes blocks, if k other seats' are at hand.
-    pub(crate) fn decode_at_hand(&self, seat: Seat, blocks: &Range<u32>) -> Option<Bytes> {
-        let stripe = &self.header.stripe;
-        let have = stripe.code.seats().filter_map(|other| Some((other, self.without_asking(other, blocks)?)));
-        let sources = Vec::from_iter(have);
-        (sources.len() >= stripe.code.k()).then(|| {
-            tracing::debug!(rare = Cue::Decode.text(), %seat, header = ?self.header, sources = sources.len());
-            stripe.rebuild(seat, blocks.clone(), &sources)
-        })
+    fn without_asking(&self, seat: Seat, blocks: &Range<u32>) -> Option<Bytes> {
+        self.header.stripe.find_blocks(self.at_hand, seat, blocks)
     }
 
     /// Whom to ask, best first: servers that answer, and among them those that spare the decoding.

@@ -35,6 +35,7 @@ use crate::changes::Moment;
 use crate::claims_met::ClaimsMet;
 use crate::fan_out::StatCount;
 use crate::guard::{Change, Guard};
+use crate::holders::Holders;
 use crate::read::{self, Coverage, ReadOptions};
 use crate::read_ahead::{ReadAhead, Reader};
 use crate::round::Attempts;
@@ -661,13 +662,29 @@ impl File {
         Ok(parts)
     }
 
+    /// Whether read-ahead should [learn the holders](Self::learn_holders) of the chunks that it comes to.
+    pub(crate) fn has_displaced_records(&self) -> bool {
+        self.shared.habits.displacement.is_likely() && !self.has_small_records()
+    }
+
+    /// See [`Holders::learn`]. The range is one chunk.
+    pub(crate) async fn learn_holders(&self, chunk: Range<u64>) -> Option<Holders> {
+        let piece = self.layout().pieces(chunk).next()?;
+        READER.scope(self.user, Holders::learn(self.servers(), self.id(), &piece)).await
+    }
+
     /// Reads a range of one chunk for read-ahead. Returns false if a read of it might fail, or find the end of the file.
-    pub(crate) async fn read_block(&self, range: Range<u64>, out: &mut impl AsMut<[u8]>) -> Result<bool> {
+    pub(crate) async fn read_block(
+        &self,
+        range: Range<u64>,
+        holders: Option<&Holders>,
+        out: &mut impl AsMut<[u8]>,
+    ) -> Result<bool> {
         let known = *self.shared.reach.lock();
         let piece = self.layout().pieces(range.clone()).next().filter(|piece| piece.in_file() == range);
         let pieces = vec![(piece.expect("a block lies in one chunk"), out)];
         // Nobody has asked for these bytes yet, so they must not end another node's stream.
-        let coverage = self.read_each(range, pieces, true).await?;
+        let coverage = self.read_each(range, pieces, true, holders).await?;
         // A truncate need not reach a group that has no record of the file, so nothing would recall a hole there.
         let is_final = coverage.holes.is_none() || coverage.records > 0 && coverage.is_inside(known);
         Ok(is_final
@@ -997,7 +1014,7 @@ impl File {
             let out = out.split_off_mut(..piece.range.len()).expect("the pieces make up the range");
             (piece, out)
         });
-        self.read_each(range, pieces.collect(), false).await
+        self.read_each(range, pieces.collect(), false, None).await
     }
 
     /// Reads each piece of a range into its own memory.
@@ -1006,6 +1023,7 @@ impl File {
         range: Range<u64>,
         pieces: Vec<(Piece, &mut (impl AsMut<[u8]> + ?Sized))>,
         stops_at_claims: bool,
+        holders: Option<&Holders>,
     ) -> Result<Coverage> {
         let Shared { servers, id, layout, has_small_records, .. } = &*self.shared;
         let expects_small_records = has_small_records.load(SeqCst);
@@ -1014,6 +1032,7 @@ impl File {
             watch,
             expects_small_records,
             expects: *self.shared.habits.last_read.lock(),
+            holders,
             lists_origins: false,
             stops_at_claims,
         };
@@ -1032,6 +1051,7 @@ impl File {
         // Any read may straddle two records, however large they are.
         has_small_records.store(all.records > rows + 2, SeqCst);
         *self.shared.habits.last_read.lock() = all.kinds;
+        self.shared.habits.displacement.note_read(all.has_displaced);
         self.check_layout().await?;
         if let Some(guard) = &self.guard {
             guard.admit_read().await?;

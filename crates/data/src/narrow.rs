@@ -43,6 +43,7 @@ impl Kinds {
 pub(crate) struct Habits {
     writes_large: AtomicBool,
     pub(crate) last_read: Mutex<Kinds>,
+    pub(crate) displacement: crate::holders::Displacement,
 }
 
 impl Habits {

@@ -3,11 +3,11 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
+use cue::Cue;
 use futures::{StreamExt, stream};
-use layout::{Piece, Stripe};
+use layout::{Blocks, Corrupt, Piece, Stripe};
 use protocol::quorum::Doubt;
 use protocol::resolve::{Plan, Resolver, Source};
 use protocol::size::Reach;
@@ -15,9 +15,11 @@ use protocol::store::{Found, Lookup};
 use protocol::{FileId, Generation, Ranges, Sabotage, Seat, Seats, Timestamp, Version, sabotaged};
 use tokio::time::Instant;
 
-use crate::degraded_read::{Blocks, Gathering};
+use crate::degraded_read::{Batch, Gathering};
+use crate::holders::{Holders, live_hull};
 use crate::narrow::Kinds;
 use crate::round::{Attempts, Event, Round, Stop};
+use crate::senders::Senders;
 use crate::servers::GroupConns;
 use crate::spares::Spares;
 use crate::watches::Watching;
@@ -26,14 +28,6 @@ use link::health::Threshold;
 
 /// How many fragments one read fetches or decodes at a time, when they did not come with the headers.
 const FETCHES: usize = 16;
-/// A read of this many bytes takes a parity fragment in place of a data fragment, if the wait for it is
-/// shorter by this factor and by this time.
-const DETOUR_BYTES: usize = 256 << 10;
-const DETOUR_FACTOR: f32 = 1.25;
-const DETOUR_TIME: Duration = Duration::from_millis(10);
-/// The factor for records that are shorter than a row of units. Their parity fragments are as long as their longest
-/// data fragment, and each record needs its own, so a detour fetches up to half as many bytes again.
-const DETOUR_FACTOR_FOR_SMALL_RECORDS: f32 = 4.0;
 
 /// What a read found, apart from the bytes.
 #[derive(Clone, Debug, Default)]
@@ -59,6 +53,8 @@ pub(crate) struct Coverage {
     /// How many records supplied bytes.
     pub(crate) records: usize,
     pub(crate) kinds: Kinds,
+    /// Whether any record was [displaced](crate::holders::Displacement).
+    pub(crate) has_displaced: bool,
     /// If [`ReadOptions::lists_origins`], the file offsets that came from writes, each with its write's version. A
     /// compaction's bytes are left out, because its version says nothing of when they were written.
     pub(crate) origins: Vec<(Range<u64>, Version)>,
@@ -81,6 +77,8 @@ pub(crate) struct ReadOptions<'a> {
     pub(crate) expects_small_records: bool,
     /// What the file's last read met.
     pub(crate) expects: Kinds,
+    /// Where the records were a short while ago. Only a read with a watch goes by that.
+    pub(crate) holders: Option<&'a Holders>,
     /// See [`Coverage::origins`].
     pub(crate) lists_origins: bool,
     /// Whether to stop at a claim with open bytes, and not recall it.
@@ -93,6 +91,7 @@ impl Coverage {
         self.records += other.records;
         self.claimed.extend(other.claimed);
         self.kinds.include(other.kinds);
+        self.has_displaced |= other.has_displaced;
         self.cut_off_in = self.cut_off_in.max(other.cut_off_in);
         self.cut_into_in = self.cut_into_in.max(other.cut_into_in);
         other.holes.into_iter().for_each(|holes| self.note_holes(holes));
@@ -162,7 +161,7 @@ async fn read_page(
     servers: &Servers,
     file: FileId,
     piece: &Piece,
-    options: ReadOptions<'_>,
+    mut options: ReadOptions<'_>,
     start: u32,
     out: &mut (impl AsMut<[u8]> + ?Sized),
     coverage: &mut Coverage,
@@ -187,6 +186,7 @@ async fn read_page(
             Ok(end) => return Ok(end),
             Err(_) if options.stops_at_claims && !coverage.claimed.is_empty() => return Ok(piece.range.end),
             Err(stop) => {
+                options.holders = None;
                 for Source { header, spans, .. } in std::mem::take(&mut coverage.claimed) {
                     if Box::pin(servers.recall(piece.group, &header)).await {
                         return Err(Error::ClaimLost(header.chunk() + u64::from(spans[0].start)));
@@ -242,6 +242,7 @@ impl Reading<'_> {
         let out = &mut out.as_mut()[(start - self.piece.range.start) as usize..];
         self.assemble(&plan, &answers, start, out).await?;
         self.note_coverage(&plan, start, out, coverage);
+        coverage.has_displaced |= plan.sources.iter().any(|source| self.is_displaced(source, &answers));
         if let Some(suspicion) = &self.roster.group.suspicion {
             let (chunk, cuts) = (self.piece.chunk.start, answers.values().flat_map(|(found, _)| &found.cuts));
             let spans = suspicion.spans((self.file, chunk, start), &plan, cuts);
@@ -268,8 +269,20 @@ impl Reading<'_> {
             tracing::warn!(file = %self.file, %code, "a file's layout does not fit the code of its group");
             return Err(Error::Refused(protocol::namespace::Refusal::Invalid).into());
         }
-        let avoided = self.roster.outliers(Threshold::TO_AVOID);
-        let mut asked = self.first_wave(range.clone(), avoided);
+        let mut avoided = self.roster.outliers(Threshold::TO_AVOID);
+        let holders = self.options.holders.filter(|it| self.options.watch.is_some() && range.end <= it.end());
+        let lists = holders.map_or_else(BTreeMap::new, |it| self.senders(avoided).of_known(it, &range));
+        let is_guess = lists.is_empty();
+        let mut asked = match holders.filter(|_| !is_guess) {
+            None => self.guess_senders(range.clone(), avoided),
+            Some(holders) => {
+                // An outlier is on a list only if the read cannot do without it.
+                avoided = (avoided | (Seats::all(code) - holders.heard)) - lists.keys().copied().collect();
+                // For a record that has come since, the best guess is that each member has its own column.
+                lists.keys().map(|&seat| (seat, Seats::from_iter([seat]))).collect()
+            }
+        };
+        self.add_witnesses(&mut asked, avoided);
         let mut round = Round::new(self.servers, self.roster, self.servers.hedge());
         let ask = |round: &mut Round<Lookup>, seat, columns| {
             let (at, chunk) = (self.roster.group.at(), self.piece.chunk.start);
@@ -278,7 +291,8 @@ impl Reading<'_> {
             match self.options.watch {
                 None => round.ask(seat, lookup, Bytes::new()),
                 Some(watch) => {
-                    round.expect(seat, watch.look_up(self.servers, self.roster.peer(seat), lookup))
+                    let known = lists.get(&seat).cloned().unwrap_or_default();
+                    round.expect(seat, watch.look_up(self.servers, self.roster.peer(seat), lookup, known))
                 }
             }
         };
@@ -288,7 +302,7 @@ impl Reading<'_> {
         let mut late = if avoided.len() > code.m() { Seats::default() } else { avoided };
         let mut answers = Answers::new();
         let expected = self.options.expects.codes(code).next().unwrap_or(code);
-        let mut spares = Spares::beside(expected, &asked, avoided, self.servers.hedge());
+        let mut spares = Spares::beside(expected, &asked, avoided, self.servers.hedge()).filter(|_| is_guess);
         let outcome = loop {
             let event = round.next().await?;
             let impatient = matches!(event, Event::Tick) && round.is_overdue();
@@ -332,7 +346,7 @@ impl Reading<'_> {
                         .iter()
                         .filter(is_unasked)
                         .collect();
-                    if unasked.is_empty() {
+                    if unasked.is_empty() || !is_guess {
                         break Ok(plan);
                     }
                     for seat in unasked.iter() {
@@ -373,17 +387,28 @@ impl Reading<'_> {
     fn unexpected_owners(&self, plan: &Plan) -> Seats {
         let is_expected = |code| self.options.expects.codes(self.roster.group.code).any(|it| it == code);
         let unexpected = plan.sources.iter().filter(|source| !is_expected(source.header.stripe.code));
-        unexpected.flat_map(|source| source.header.stripe.seats_for(hull(source))).collect()
+        unexpected.flat_map(|source| source.header.stripe.seats_for(live_hull(source))).collect()
     }
 
-    /// Whom to ask first, and for which columns: those that have the bytes, and as many more as a read must hear.
-    fn first_wave(&self, range: Range<u32>, avoided: Seats) -> BTreeMap<Seat, Seats> {
-        let (code, mut wave) = (self.roster.group.code, BTreeMap::<Seat, Seats>::new());
-        for (seat, columns) in
-            self.options.expects.codes(code).flat_map(|it| self.senders(it, range.clone(), avoided))
-        {
-            wave.entry(seat).and_modify(|asked| *asked = *asked | columns).or_insert(columns);
+    fn senders(&self, avoided: Seats) -> Senders<'_> {
+        Senders { roster: self.roster, avoided, expects_small_records: self.options.expects_small_records }
+    }
+
+    /// Whom to ask for which columns, for each kind of record that the read expects.
+    fn guess_senders(&self, range: Range<u32>, avoided: Seats) -> BTreeMap<Seat, Seats> {
+        let mut wave = BTreeMap::<Seat, Seats>::new();
+        for code in self.options.expects.codes(self.roster.group.code) {
+            let stripe = Stripe { code, chunk: self.piece.chunk, range: range.clone(), salt: 0 };
+            for (seat, columns) in self.senders(avoided).of_record(&stripe, range.clone(), None) {
+                wave.entry(seat).and_modify(|asked| *asked = *asked | columns).or_insert(columns);
+            }
         }
+        wave
+    }
+
+    /// Adds to the members that are asked for bytes as many more as a read must hear.
+    fn add_witnesses(&self, wave: &mut BTreeMap<Seat, Seats>, avoided: Seats) {
+        let code = self.roster.group.code;
         let mut others = Vec::from_iter(code.core_first(self.piece.chunk.rotation.into()));
         others.retain(|seat| !wave.contains_key(seat));
         others.sort_by_key(|&seat| avoided.contains(seat));
@@ -396,82 +421,59 @@ impl Reading<'_> {
                 wave.entry(seat).or_default();
             }
         }
-        wave
     }
 
-    /// Whom to ask for which columns of the records that have this code.
-    ///
-    /// Any k fragments will do. So a read that needs most of them anyway goes around the members whose
-    /// answers it expects last, which evens out the load. A narrow read does that only for an outlier.
-    fn senders(&self, code: layout::Code, range: Range<u32>, avoided: Seats) -> Vec<(Seat, Seats)> {
-        let now = Instant::now();
-        let stripe = Stripe { code, chunk: self.piece.chunk, range: range.clone(), salt: 0 };
-        let owners: Seats = stripe.seats_for(range.clone()).into_iter().collect();
-        let may_detour = owners.len() == code.k() && range.len() >= DETOUR_BYTES;
-        let factor =
-            if self.options.expects_small_records { DETOUR_FACTOR_FOR_SMALL_RECORDS } else { DETOUR_FACTOR };
-        let wait = |seat| match (may_detour, owners.contains(seat)) {
-            (true, true) => self.roster.peer(seat).reading(now).read_time,
-            (true, false) => self.roster.peer(seat).reading(now).read_time.mul_f32(factor) + DETOUR_TIME,
-            (false, true) => Duration::ZERO,
-            (false, false) => DETOUR_TIME,
-        };
-        let mut seats: Vec<_> = code.seats().collect();
-        seats.rotate_left(stripe.seat(0).index());
-        // A spare seat has a fragment only if the writer avoided another, and writers too take the first that they can.
-        seats.sort_by_cached_key(|&seat| {
-            (avoided.contains(seat), code.is_spare(seat).then_some(seat), wait(seat))
-        });
+    /// The members that have answered this read or the one that learnt the holders, and those of them that hold a record.
+    fn heard_and_holders(&self, source: &Source, answers: &Answers) -> (Seats, Seats) {
+        let heard: Seats = answers.keys().copied().collect();
+        match self.options.holders.and_then(|it| Some((it.heard, it.of(source.header.version)?))) {
+            Some((heard_then, holders)) => (heard | heard_then, source.holders | (holders - heard)),
+            None => (heard, source.holders),
+        }
+    }
 
-        let decoded: Seats =
-            seats[code.k()..].iter().copied().filter(|&seat| owners.contains(seat)).collect();
-        let senders = if decoded.is_empty() { owners.len() } else { code.k() };
-        let columns = |seat| decoded.iter().chain(owners.contains(seat).then_some(seat)).collect();
-        seats.into_iter().take(senders).map(|seat| (seat, columns(seat))).collect()
+    fn is_displaced(&self, source: &Source, answers: &Answers) -> bool {
+        let code = source.header.stripe.code;
+        code.spares() > 0 && {
+            let (heard, holders) = self.heard_and_holders(source, answers);
+            heard.iter().any(|seat| holders.contains(seat) == code.is_spare(seat))
+        }
     }
 
     /// Copies each source's live bytes to `out`, whose first byte is byte `start` of the chunk.
     async fn assemble(&self, plan: &Plan, answers: &Answers, start: u32, out: &mut [u8]) -> Result<(), Stop> {
         let mut at_hand = sent_blocks(plan, answers);
         let heard: Seats = answers.keys().copied().collect();
-        let mut copy = |source: &Source, Blocks { seat, blocks, sealed }| {
-            for span in &source.spans {
-                let out = &mut out[(span.start - start) as usize..];
-                source.header.stripe.scatter(seat, blocks.clone(), &sealed, span.clone(), out);
-            }
-        };
         let mut needs = Vec::new();
         for (source, at_hand) in plan.sources.iter().zip(&mut at_hand) {
-            // A record at a time, so that its bytes are still in the processor's cache when they are copied.
+            let missing = assemble_at_hand(source, at_hand, start, out);
+            if missing.is_empty() {
+                continue;
+            }
             at_hand.retain(|blocks| is_sound(&source.header, blocks));
+            let (heard_of_record, holders) = self.heard_and_holders(source, answers);
             let gathering = Gathering {
                 servers: self.servers,
                 roster: self.roster,
                 header: &source.header,
                 at_hand,
                 heard,
-                lacking: heard.iter().filter(|&seat| !source.holders.contains(seat)).collect(),
+                lacking: heard_of_record - holders,
                 patience: self.patience,
                 priority: self.servers.options().priority,
             };
-            let mut missing = Vec::new();
-            for seat in source.header.stripe.seats_for(hull(source)) {
-                let blocks = source.header.stripe.blocks(seat, hull(source));
-                match gathering
-                    .without_asking(seat, &blocks)
-                    .or_else(|| gathering.decode_at_hand(seat, &blocks))
-                {
-                    Some(sealed) => copy(source, Blocks { seat, blocks, sealed }),
-                    None => missing.push((seat, blocks)),
-                }
-            }
             let batches = gathering.batches(missing).into_iter();
             needs.extend(batches.map(|batch| async move { (source, gathering.all_blocks(batch).await) }));
         }
         let mut gathered = stream::iter(needs).buffer_unordered(FETCHES);
         while let Some((source, blocks)) = gathered.next().await {
             // The record may have been reclaimed, so the next attempt looks it up afresh.
-            blocks.ok_or(Stop::Again)?.into_iter().for_each(|blocks| copy(source, blocks));
+            for Blocks { seat, blocks, sealed } in blocks.ok_or(Stop::Again)? {
+                for span in &source.spans {
+                    let out = &mut out[(span.start - start) as usize..];
+                    source.header.stripe.scatter(seat, blocks.clone(), &sealed, span.clone(), out);
+                }
+            }
         }
         Ok(())
     }
@@ -484,8 +486,8 @@ impl Reading<'_> {
             source.spans.iter().for_each(|span| drop(holes.take(span)));
             let (own, code) = (source.header.stripe.code, self.roster.group.code);
             coverage.kinds.include(Kinds { narrow: own != code, wide: own != code.core() });
-            let live = coverage.live.get_or_insert(hull(source));
-            *live = live.start.min(hull(source).start)..live.end.max(hull(source).end);
+            let live = coverage.live.get_or_insert(live_hull(source));
+            *live = live.start.min(live_hull(source).start)..live.end.max(live_hull(source).end);
             if self.floor.is_some_and(|floor| floor.generation == source.header.version.generation) {
                 coverage.written = coverage.written.max(source.header.time);
             }
@@ -511,9 +513,23 @@ impl Reading<'_> {
     }
 }
 
-/// From a source's first live byte to its last.
-fn hull(source: &Source) -> Range<u32> {
-    source.spans[0].start..source.spans[source.spans.len() - 1].end
+/// Writes what it can of a source's bytes to `out`, and returns the blocks that it still needs. It drops what proves damaged.
+fn assemble_at_hand(source: &Source, at_hand: &mut Vec<Blocks>, start: u32, out: &mut [u8]) -> Batch {
+    let (header, stripe) = (&source.header, &source.header.stripe);
+    loop {
+        match stripe.assemble(at_hand, &source.spans, start, out) {
+            Ok(missing) => {
+                if missing.is_empty() && at_hand.iter().any(|it| stripe.is_parity(it.seat)) {
+                    tracing::debug!(rare = Cue::Decode.text(), ?header, sources = at_hand.len());
+                }
+                return missing;
+            }
+            Err((seat, error)) => {
+                log_damage(header, seat, &error);
+                at_hand.retain(|it| it.seat != seat);
+            }
+        }
+    }
 }
 
 /// The blocks that came with the answers, for each of the plan's sources. They have yet to be verified.
@@ -535,6 +551,10 @@ fn sent_blocks(plan: &Plan, answers: &Answers) -> Vec<Vec<Blocks>> {
 }
 
 fn is_sound(header: &protocol::Header, Blocks { seat, blocks, sealed }: &Blocks) -> bool {
-    let warn = |error: &_| tracing::warn!(%seat, file = %header.file, %error, "blocks were damaged on their way here");
-    header.stripe.verify(*seat, blocks.clone(), sealed).inspect_err(warn).is_ok()
+    let verdict = header.stripe.verify(*seat, blocks.clone(), sealed);
+    verdict.inspect_err(|error| log_damage(header, *seat, error)).is_ok()
+}
+
+fn log_damage(header: &protocol::Header, seat: Seat, error: &Corrupt) {
+    tracing::warn!(%seat, file = %header.file, %error, "blocks were damaged on their way here");
 }

@@ -75,6 +75,8 @@ pub struct Options {
     pub disjoint: bool,
     /// Read-ahead begins once a descriptor has read this many bytes in sequence. `None` switches it off.
     pub read_ahead_after: Option<u64>,
+    /// The most bytes that it holds ahead of all its readers together.
+    pub read_ahead_memory: usize,
     /// Whether this machine is never frozen with its clocks stopped, as a virtual machine can be. Only then may a read be
     /// answered from read-ahead or from the write buffer without a word from any server.
     pub trusts_clocks: bool,
@@ -95,6 +97,7 @@ impl Default for Options {
             write_behind: None,
             disjoint: false,
             read_ahead_after: Some(64 << 10),
+            read_ahead_memory: crate::ReadAhead::MEMORY_MIN,
             trusts_clocks: false,
             read_only: false,
             mount: None,
@@ -236,6 +239,7 @@ impl Servers {
             host: host.clone(),
             cap_cache: credential.claim().map(|_| Arc::default()),
             credential,
+            read_ahead_memory: Arc::new(Memory::new(options.read_ahead_memory)),
             options,
             clock: Default::default(),
             rewinds: Default::default(),
@@ -253,7 +257,6 @@ impl Servers {
             expects_unsure: false.into(),
             has_met_suspicion: false.into(),
             held_back: Mutex::default(),
-            read_ahead_memory: Arc::default(),
             watcher: Watcher::default(),
             unfinished: watch::Sender::new(()),
             tails: Tails::default(),

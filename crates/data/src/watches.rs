@@ -14,7 +14,9 @@ use futures::future::{BoxFuture, Either, join_all};
 use host::Host;
 use parking_lot::Mutex;
 use protocol::size::Reach;
-use protocol::store::{Lookup, Measure, Refusal, Release, Reserve, Vacancy, WatchedLookup, WatchedMeasure};
+use protocol::store::{
+    Lookup, Measure, RecordColumns, Refusal, Release, Reserve, Vacancy, WatchedLookup, WatchedMeasure,
+};
 use protocol::watch::{
     DROP_TIME_MAX, HolderId, Kind, Notice, OwnWrites, RENEWAL_WAIT, Renew, SERVER_TERM, WATCHER_TERM, Wanted,
     WatchId,
@@ -251,10 +253,12 @@ impl Watching<'_> {
         servers: &Servers,
         peer: &Arc<Peer>,
         lookup: Lookup,
+        known: Vec<RecordColumns>,
     ) -> BoxFuture<'static, Reply<Lookup>> {
         let (plain, cache, member) = (lookup.clone(), self.watch.cache.clone(), peer.clone());
-        let watched =
-            self.ask(servers, peer, |peer, watch| peer.gauged(WatchedLookup { lookup, watch }, Bytes::new()));
+        let watched = self.ask(servers, peer, |peer, watch| {
+            peer.gauged(WatchedLookup { lookup, watch, known }, Bytes::new())
+        });
         Box::pin(async move {
             match watched.await {
                 // A denial counts as a recall. The reads that already wait still get their bytes, because to start over

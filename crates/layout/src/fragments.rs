@@ -14,12 +14,14 @@ use crate::{Seat, Stripe};
 impl Stripe {
     /// Checks that `sealed` is exactly these blocks of a seat's fragment, as far as it has them.
     pub fn verify(&self, seat: Seat, blocks: Range<u32>, sealed: &[u8]) -> Result<(), Corrupt> {
-        let expected = self.sealed_range(seat, blocks.clone()).len();
-        if sealed.len() != expected {
-            return Err(Corrupt::Length { expected, found: sealed.len() });
-        }
+        self.check_length(seat, blocks.clone(), sealed)?;
         let seal = Seal { salt: self.salt, seat };
         blocks.zip(sealed.chunks(SEALED_BLOCK)).try_for_each(|(block, bytes)| seal.verify(block, bytes))
+    }
+
+    pub(crate) fn check_length(&self, seat: Seat, blocks: Range<u32>, sealed: &[u8]) -> Result<(), Corrupt> {
+        let (expected, found) = (self.sealed_range(seat, blocks).len(), sealed.len());
+        if found == expected { Ok(()) } else { Err(Corrupt::Length { expected, found }) }
     }
 
     /// Checks a seat's whole fragment, and returns its CRC-32C, which takes no second pass over the bytes.
@@ -34,14 +36,27 @@ impl Stripe {
         let column = self.column(seat);
         let span = self.span(column, &wanted);
         for (block, sealed_block) in blocks.zip(sealed.chunks(SEALED_BLOCK)) {
-            let base = block as usize * BLOCK;
-            let part = span.start.max(base)..span.end.min(base + BLOCK);
-            let mut from = part.start - base;
-            for stretch in self.stretches(column, part) {
-                let to = stretch.start - wanted.start as usize;
-                out[to..][..stretch.len()].copy_from_slice(&sealed_block[from..][..stretch.len()]);
-                from += stretch.len();
-            }
+            self.scatter_block(column, block, sealed_block, &span, wanted.start, out);
+        }
+    }
+
+    /// Copies what one block has of `span`, a part of a column's fragment, to `out`, whose first byte is byte `start` of the chunk.
+    pub(crate) fn scatter_block(
+        &self,
+        column: usize,
+        block: u32,
+        bytes: &[u8],
+        span: &Range<usize>,
+        start: u32,
+        out: &mut [u8],
+    ) {
+        let base = block as usize * BLOCK;
+        let part = span.start.max(base)..span.end.min(base + BLOCK);
+        let mut from = part.start - base;
+        for stretch in self.stretches(column, part) {
+            let to = stretch.start - start as usize;
+            out[to..][..stretch.len()].copy_from_slice(&bytes[from..][..stretch.len()]);
+            from += stretch.len();
         }
     }
 

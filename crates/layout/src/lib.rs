@@ -7,6 +7,7 @@
 //! Everything here is disk format, and `tests/golden.rs` pins it. A [`Layout`] or a [`Stripe`] that
 //! came from outside must pass its `check` before any other call.
 
+mod assembly;
 mod chunks;
 mod code;
 pub mod crc;
@@ -19,6 +20,7 @@ mod seal;
 mod stripe;
 mod width;
 
+pub use assembly::{Blocks, Wanted};
 pub use chunks::{
     Chunk, DEFAULT_UNIT, GroupId, Layout, MAX_CHUNK, MAX_FILE_SIZE, MAX_GROUPS, Piece, SMALL_CHUNKS,
 };

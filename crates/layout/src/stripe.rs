@@ -84,6 +84,11 @@ impl Stripe {
         }
     }
 
+    /// Whether a seat's column is one of parity.
+    pub fn is_parity(&self, seat: Seat) -> bool {
+        self.column(seat) >= self.code.k()
+    }
+
     /// The seat that has a column.
     pub fn seat(&self, column: usize) -> Seat {
         match Seat(column as u8) {

@@ -4,7 +4,9 @@ use std::ops::Range;
 
 use bytes::BytesMut;
 use proptest::prelude::*;
-use stripeline_layout::{BLOCK, Chunk, Code, Corrupt, Encoder, Error, MAX_CHUNK, SEALED_BLOCK, Seat, Stripe};
+use stripeline_layout::{
+    BLOCK, Blocks, Chunk, Code, Corrupt, Encoder, Error, MAX_CHUNK, SEALED_BLOCK, Seat, Stripe,
+};
 
 fn codes() -> impl Strategy<Value = Code> {
     (1..12_usize, 1..6_usize).prop_filter_map("unusable", |(k, m)| Code::new(k, m).ok())
@@ -91,6 +93,51 @@ proptest! {
         }
         let expected = wanted.map(|offset| if stripe.range.contains(&offset) { byte_at(offset) } else { 0 });
         prop_assert!(expected.eq(out));
+    }
+
+    #[test]
+    fn any_spans_assemble_from_any_k_seats_and_from_fewer_only_as_far_as_those_have_them(
+        (stripe, seats) in stripes().prop_flat_map(|stripe| {
+            let seats = Just(Vec::from_iter(stripe.code.seats())).prop_shuffle();
+            (Just(stripe), seats)
+        }),
+        edges in prop::collection::btree_set(0..150_000_u32, 2..9),
+        lacks_one: bool,
+    ) {
+        let (fragments, Range { start, end }) = (stripe.encode(&bytes_of(&stripe)), stripe.range.clone());
+        let edges = Vec::from_iter(edges.into_iter().map(|edge| (start + edge).min(end)));
+        let spans = Vec::from_iter(edges.chunks_exact(2).map(|it| it[0]..it[1]).filter(|it| !it.is_empty()));
+        let whole = |&seat: &Seat| Blocks { seat, blocks: 0..u32::MAX, sealed: fragments[seat.index()].clone() };
+        let at_hand = Vec::from_iter(seats[usize::from(lacks_one)..stripe.code.k()].iter().map(whole));
+        let mut out = vec![0; stripe.range.len()];
+        let missing = stripe.assemble(&at_hand, &spans, start, &mut out).unwrap();
+        prop_assert!(lacks_one || missing.is_empty());
+        prop_assert!(missing.iter().all(|(seat, _)| at_hand.iter().all(|it| it.seat != *seat)));
+        let is_given = |offset: u32| {
+            spans.iter().any(|it| it.contains(&offset))
+                && missing.iter().all(|(seat, _)| *seat != seat_of(&stripe, offset))
+        };
+        let expected = (start..end).map(|offset| if is_given(offset) { byte_at(offset) } else { 0 });
+        prop_assert!(expected.eq(out));
+    }
+
+    #[test]
+    fn an_assembly_names_a_damaged_source_and_writes_no_wrong_byte(
+        stripe in stripes().prop_map(|it| Stripe { code: Code::new(4, 2).unwrap(), ..it }),
+        source in 2..6_usize,
+        place: prop::sample::Index,
+    ) {
+        let stripe = Stripe { range: 0..stripe.chunk.unit * 4 * 3, ..stripe };
+        let (fragments, damaged) = (stripe.encode(&bytes_of(&stripe)), stripe.seat(source));
+        let at_hand = Vec::from_iter((2..6).map(|column| stripe.seat(column)).map(|seat| {
+            let mut sealed = fragments[seat.index()].to_vec();
+            *place.get_mut(&mut sealed) ^= u8::from(seat == damaged);
+            Blocks { seat, blocks: stripe.all_blocks(seat), sealed: sealed.into() }
+        }));
+        let mut out = vec![0; stripe.range.len()];
+        let verdict = stripe.assemble(&at_hand, std::slice::from_ref(&stripe.range), 0, &mut out);
+        prop_assert_eq!(verdict.unwrap_err().0, damaged);
+        prop_assert!((0..).zip(out).all(|(offset, byte)| byte == 0 || byte == byte_at(offset)));
     }
 
     #[test]

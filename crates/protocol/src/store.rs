@@ -495,6 +495,17 @@ pub struct WatchedLookup {
     pub lookup: Lookup,
     /// The watch.
     pub watch: Wanted,
+    /// The records that the reader knows of, highest first. [`Lookup::columns`] applies only to the others.
+    pub known: Vec<RecordColumns>,
+}
+
+/// What [`Lookup::columns`] says, for one record. With spare seats, each record of a range may be on different members.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct RecordColumns {
+    /// The record.
+    pub version: Version,
+    /// With none, the member sends nothing of it.
+    pub columns: Seats,
 }
 
 /// A measure that also watches the file's end. It is refused unless the session stands.

@@ -20,7 +20,7 @@ use protocol::size::Reach;
 use protocol::store::{
     Announce, Answer, Chunks, Clock, Deliver, Envelope, Extent, Fetch, FindCut, FindFrontier, Follow, Found,
     Frontier, HandOver, Learn, ListChunks, Lookup, MAX_ITEMS, Marks, Measure, Noted, Poll, Polled, Priority,
-    Refusal, Release, Request, Start, WatchedLookup, WatchedMeasure,
+    RecordColumns, Refusal, Release, Request, Start, WatchedLookup, WatchedMeasure,
 };
 use protocol::users::Limit;
 use protocol::watch::Wanted;
@@ -137,6 +137,7 @@ fn within_limits(request: Request) -> Answer<Request> {
     let items = match &request {
         Request::Measure(call) => call.groups.len(),
         Request::Survey(call) => call.groups.len(),
+        Request::WatchedLookup(call) => call.known.len(),
         Request::Announce(call) => call.0.len(),
         Request::CheckSettled(call) => call.items.len(),
         Request::ListMarks(call) => call.0.len(),
@@ -266,12 +267,12 @@ impl Server {
             }
             Request::SyncMarks(call) => async move { reply(self.sync_marks(&share, &call.0).await) }.boxed(),
             Request::Lookup(call) => {
-                async move { reply_with_bulk(self.look_up(&caller, &share, call, None).await) }.boxed()
+                async move { reply_with_bulk(self.look_up(&caller, &share, call, None, &[]).await) }.boxed()
             }
-            Request::WatchedLookup(WatchedLookup { lookup, watch }) => {
-                async move { reply_with_bulk(self.look_up(&caller, &share, lookup, Some(watch)).await) }
-                    .boxed()
+            Request::WatchedLookup(WatchedLookup { lookup, watch, known }) => async move {
+                reply_with_bulk(self.look_up(&caller, &share, lookup, Some(watch), &known).await)
             }
+            .boxed(),
             Request::WatchedMeasure(WatchedMeasure { measure, watch, known }) => {
                 async move { reply(Ok(self.measure(&share, measure, Some((watch, known))).await)) }.boxed()
             }
@@ -382,6 +383,7 @@ impl Server {
         share: &Share,
         lookup: Lookup,
         watch: Option<Wanted>,
+        known: &[RecordColumns],
     ) -> Answer<(Found, Vec<Bytes>)> {
         if lookup.range.is_empty() || lookup.range.end > MAX_CHUNK || lookup.chunk > MAX_FILE_SIZE {
             return Err(Refusal::Invalid("no chunk has that range".into()));
@@ -400,7 +402,7 @@ impl Server {
                 {
                     return Ok(Err(refusal));
                 }
-                Ok(shard.look_up(&lookup, member.word())?.map(|found| (member.shard_id, found)))
+                Ok(shard.look_up(&lookup, known, member.word())?.map(|found| (member.shard_id, found)))
             })
         };
         let listed = share.list(|| {

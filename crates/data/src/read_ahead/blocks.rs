@@ -9,13 +9,14 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
-use futures::future::{Shared, join, join_all};
+use futures::future::{OptionFuture, Shared, join, join_all};
 use host::{Task, expendable};
 use protocol::watch::READER_TERM;
 use protocol::{GroupId, Sabotage, sabotaged};
 use tokio::time::timeout;
 
 use super::memory::Charge;
+use super::scouts::Scouts;
 use super::timekeeper::{Reading, Timekeeper, is_within_term};
 use crate::{Error, File, Servers, Watch};
 
@@ -28,6 +29,7 @@ pub(super) struct Blocks {
     /// By where they start. They do not overlap.
     parts: BTreeMap<u64, Part>,
     timekeepers: BTreeMap<GroupId, Arc<Timekeeper>>,
+    pub(super) scouts: Scouts,
 }
 
 /// The bytes of a block that have not been recalled. A recall can leave a part on each side.
@@ -118,6 +120,7 @@ impl Blocks {
 
     /// Drops these bytes, whether they are here or on their way.
     pub(super) fn evict(&mut self, range: &Range<u64>) {
+        self.scouts.forget(range);
         while !range.is_empty()
             && let Some((&start, _)) =
                 self.parts.range(..range.end).next_back().filter(|it| it.1.range.end > range.start)
@@ -134,6 +137,7 @@ impl Blocks {
 
     /// Drops the blocks whose leases have run out, and the consumed ones, except for the newest `spare` bytes of those.
     pub(super) fn tidy(&mut self, now: Duration, mut spare: u64) {
+        self.scouts.tidy(now);
         self.parts.retain(|_, part| !part.has_expired(now));
         let consumed = self.parts.values().filter(|part| part.is_consumed());
         let mut consumed =
@@ -172,12 +176,17 @@ impl Blocks {
             true => None,
             false => Some(self.timekeeper_of(servers, file.layout().piece_at(start).group)?),
         };
+        let scout = self.scouts.of(file.layout().chunk_at(start).start);
         let expires = servers.host().uptime() + READER_TERM;
         let (file, keeper) = (file.without_descriptor().watched(watch.clone()), timekeeper.clone());
         let fetch = Box::pin(async move {
             let began =
                 if let Some(keeper) = &keeper { Some(Box::pin(keeper.lately()).await?) } else { None };
-            let is_whole = timeout(FETCH_TIME_MAX, file.read_block(start..range.end, &mut buffer)).await;
+            let reading = async {
+                let holders = OptionFuture::from(scout).await.flatten();
+                file.read_block(start..range.end, holders.as_deref(), &mut buffer).await
+            };
+            let is_whole = timeout(FETCH_TIME_MAX, reading).await;
             let log = |error: &Error| tracing::debug!(%error, file = %file.id(), "cannot read ahead");
             let is_whole = is_whole.unwrap_or(Err(Error::Unavailable)).inspect_err(log).ok()?;
             let is_timed = keeper.iter().all(|it| it.is_seated(file.servers()));

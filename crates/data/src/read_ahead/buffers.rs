@@ -15,9 +15,10 @@ use parking_lot::Mutex;
 pub(super) const BLOCK_MAX: u64 = 8 << 20;
 
 const HUGE_PAGE: usize = 2 << 20;
-/// The most buffers that are kept while unused.
+/// The most buffers that are kept while unused, beside one for every two that are in use.
 const SPARES_MAX: usize = 4;
-/// A block is charged only its length. So the maps in use may together hold at most this much more than their blocks need.
+/// A block is charged only its length. So the maps in use may together hold at most this much more than their blocks need,
+/// and a huge page for each.
 const SLACK_MAX: usize = 8 << 20;
 
 #[derive(Default)]
@@ -27,6 +28,7 @@ pub(super) struct Buffers(Mutex<Pool>);
 struct Pool {
     /// The most recently used last.
     spares: Vec<Map>,
+    in_use: usize,
     slack: usize,
 }
 
@@ -58,12 +60,14 @@ impl Buffers {
         let capacity = length.next_multiple_of(HUGE_PAGE);
         let is_large = length > HUGE_PAGE / 2;
         let map = is_large.then(|| self.take_spare(capacity).or_else(|| map_huge_pages(capacity))).flatten();
+        self.0.lock().in_use += usize::from(map.is_some());
         map.map_or_else(|| Backing::Heap(vec![0; length]), Backing::Pooled)
     }
 
     fn take_spare(&self, capacity: usize) -> Option<Map> {
-        let Pool { spares, slack } = &mut *self.0.lock();
-        let fits = |map: &Map| capacity <= map.bytes.len() && *slack + map.resident <= capacity + SLACK_MAX;
+        let Pool { spares, in_use, slack } = &mut *self.0.lock();
+        let slack_max = SLACK_MAX + *in_use * HUGE_PAGE;
+        let fits = |map: &Map| capacity <= map.bytes.len() && *slack + map.resident <= capacity + slack_max;
         let usable = spares.iter().enumerate().filter(|(_, map)| fits(map));
         let new_memory = |map: &Map| capacity.saturating_sub(map.resident);
         let (nth, _) = usable.rev().min_by_key(|(_, map)| (new_memory(map), map.resident))?;
@@ -74,12 +78,14 @@ impl Buffers {
     }
 
     fn give_back(&self, map: Map, length: usize) {
-        // Declared before the guard, so that it is unmapped after the lock is released.
-        let _oldest;
+        // Declared before the guard, so that they are unmapped after the lock is released.
+        let _oldest: Vec<Map>;
         let mut pool = self.0.lock();
         pool.slack -= map.resident - length.next_multiple_of(HUGE_PAGE);
         pool.spares.push(map);
-        _oldest = (pool.spares.len() > SPARES_MAX).then(|| pool.spares.remove(0));
+        pool.in_use -= 1;
+        let excess = pool.spares.len().saturating_sub(SPARES_MAX + pool.in_use / 2);
+        _oldest = pool.spares.drain(..excess).collect();
     }
 }
 
@@ -153,7 +159,7 @@ mod tests {
         assert_eq!([2, 8, 3].map(|mib| is_reused(&mut pool.take(mib << 20))), [false, true, true]);
         let reused_of_three = |mib: usize| [(); 3].map(|()| pool.take(mib << 20)).each_mut().map(is_reused);
         assert_eq!(reused_of_three(8), [true, false, false]);
-        assert_eq!(reused_of_three(4), [true, true, false]);
+        assert_eq!(reused_of_three(2), [true, false, false]);
         assert_eq!(pool.0.lock().slack, 0);
     }
 }

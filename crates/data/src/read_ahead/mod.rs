@@ -6,7 +6,7 @@
 //!
 //! `runs` finds the patterns, `bands` joins those of neighbouring ranks, and `blocks` holds the bytes. `memory` bounds the
 //! blocks of all files together, and `buffers` recycles the large ones. A `timekeeper` counts the term for a machine whose
-//! own clocks may stop.
+//! own clocks may stop. With spare seats, `scouts` learn where the records are before a block asks for them.
 //!
 //! When a node's ranks all read one *hot* file, they wait for the same blocks, and so move in step. If a block fails them,
 //! they share one of the `joint_reads` instead. See `journal/hot-files.md`.
@@ -17,6 +17,7 @@ mod buffers;
 mod joint_reads;
 mod memory;
 mod runs;
+mod scouts;
 mod timekeeper;
 
 use std::collections::BTreeMap;
@@ -39,10 +40,13 @@ use self::blocks::{Blocks, Miss, Part};
 use self::joint_reads::JointReads;
 pub(crate) use self::memory::Memory;
 use self::runs::{Run, Runs};
+use crate::senders::DETOUR_BYTES;
 use crate::{Cache, Cause, File, Result};
 
 /// A larger call is spread over many servers as it is, and is read ahead for only if its window has room for a whole one.
 const CALL_MAX: u64 = 4 << 20;
+/// The length of a stream's records: see [`block_end`].
+const ROUND_OFFSET: u64 = 4 << 20;
 /// A reader of small calls moves its window on at least once in this many bytes.
 const FETCH_STEP: u64 = 256 << 10;
 /// Ranks that have waited this long for a block would reach the next one too late in its lease, if it were fetched ahead.
@@ -91,9 +95,12 @@ impl Cache for Recalls {
 }
 
 impl ReadAhead {
-    /// Whether each of so many descriptors would have room for large blocks.
+    /// The usual [`crate::Options::read_ahead_memory`], and the least that a mount has.
+    pub const MEMORY_MIN: usize = 64 << 20;
+
+    /// Whether each of so many descriptors would have room for large blocks, on any node.
     pub fn has_room_for(descriptors: usize) -> bool {
-        descriptors as u64 * 2 * CALL_MAX <= memory::BYTES_MAX as u64
+        descriptors as u64 * 2 * CALL_MAX <= Self::MEMORY_MIN as u64
     }
 
     pub(crate) fn new_reader(self: &Arc<Self>) -> Reader {
@@ -330,7 +337,7 @@ impl Reader {
                 let record = record_start..record_start + call;
                 neighbours.band(&record).map_or((record, false), |band| (band, true))
             } else {
-                (start..start + length, false)
+                (start..block_end(start, length), false)
             };
             // A band may begin before `start`.
             let chunk = file.layout().chunk_at(start);
@@ -341,10 +348,22 @@ impl Reader {
                 let recalls = Arc::new(Recalls(Arc::downgrade(&self.read_ahead)));
                 Arc::new(file.servers().watcher().watch(file.id(), Kind::RecalledFirst, recalls))
             });
+            if !is_strided && length >= DETOUR_BYTES as u64 && file.has_displaced_records() {
+                let soon = end.saturating_add(length).min(size - 1);
+                [start, end.min(soon), soon].into_iter().for_each(|it| state.blocks.scouts.send_to(file, it));
+            }
             state.blocks.fetch(file, watch, window, range.clone(), is_band)?;
             run.fetched_to = range.end;
         }
     }
+}
+
+/// Where a sequential block of at most this length ends. Chunks, and the records of a stream, begin at round offsets, so a long
+/// block that ends at one leaves the next with whole records. A part of a record costs each server a disk request all the same.
+fn block_end(start: u64, length: u64) -> u64 {
+    let is_long = length.is_power_of_two() && length >= ROUND_OFFSET / 2;
+    let round = if is_long { length.min(ROUND_OFFSET) } else { 1 };
+    (start + length) / round * round
 }
 
 impl Drop for Reader {

@@ -20,6 +20,8 @@ const AHEAD_DIVISOR_FROM_START: u64 = 1;
 pub(super) const AHEAD_MAX: u64 = 24 << 20;
 /// A window holds what its reader consumes in this time, at most.
 const AHEAD_TIME: Duration = Duration::from_millis(250);
+/// A block holds what it consumes in this time, at most. When the cluster is what slows the reader, short blocks would slow it more.
+const BLOCK_TIME: Duration = Duration::from_millis(600);
 /// A block's lookups cost about as much CPU as this many of its bytes. Half of a run's last block is fetched in vain. For a
 /// run of length L, the sum of the two is least with blocks of sqrt(2 * L * this): 2 MiB after 2, and 8 MiB after 32.
 const LOOKUP_COST: u64 = 1 << 20;
@@ -30,7 +32,10 @@ const CALLS_MIN: u32 = 3;
 /// The most calls that are fetched ahead of a run that leaves gaps.
 const STRIDES_AHEAD_MAX: u64 = 32;
 
-const _: () = assert!(AHEAD_TIME.as_millis() * 4 <= READER_TERM.as_millis());
+const _: () = assert!(
+    (AHEAD_TIME.as_millis() + BLOCK_TIME.as_millis()) * 2 <= READER_TERM.as_millis(),
+    "a block is used up within its lease, even at half the pace"
+);
 
 /// One descriptor's runs, the most recently used first.
 #[derive(Default)]
@@ -133,7 +138,8 @@ impl Run {
 
     pub(super) fn sizes(&self, has_small_records: bool) -> Sizes {
         let time = (self.last_time - self.began).max(Duration::from_micros(1));
-        let by_pace = (self.bytes as f64 * AHEAD_TIME.div_duration_f64(time)) as u64;
+        let consumed_in = |span: Duration| (self.bytes as f64 * span.div_duration_f64(time)) as u64;
+        let by_pace = consumed_in(AHEAD_TIME);
         if self.gap > 0 {
             let block = self.call();
             return Sizes { ahead: (STRIDES_AHEAD_MAX * block).min(self.bytes).min(by_pace), block };
@@ -141,7 +147,8 @@ impl Run {
         let divisor = if self.first == 0 { AHEAD_DIVISOR_FROM_START } else { AHEAD_DIVISOR };
         let ahead = (self.bytes / divisor).clamp((self.bytes / 2).min(AHEAD_QUICKLY), AHEAD_MAX).min(by_pace);
         let lookup_cost = if has_small_records { LOOKUP_COST_FOR_SMALL_RECORDS } else { LOOKUP_COST };
-        let cheapest = self.bytes.saturating_mul(2 * lookup_cost).isqrt().min(self.bytes).min(by_pace);
+        let cheapest =
+            self.bytes.saturating_mul(2 * lookup_cost).isqrt().min(self.bytes).min(consumed_in(BLOCK_TIME));
         Sizes { ahead, block: cheapest.max(ahead / 4).min(BLOCK_MAX) }
     }
 }

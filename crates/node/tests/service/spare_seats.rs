@@ -191,6 +191,78 @@ fn a_reader_that_finds_several_seats_unfilled_fetches_one_fragment_for_each() {
     });
 }
 
+/// Each chunk has sixteen records, and none of them has a fragment on three of its first seats.
+#[test]
+fn read_ahead_learns_the_holders_and_then_asks_each_sender_once_for_a_chunk() {
+    const CHUNK: usize = 4 << 20;
+    scenario(async |site| {
+        let scene = Scene::set(site).await;
+        let (dead, bytes) = (scene.names(&scene.mortal[..3]), contents(8 * CHUNK));
+        dead.split(' ').for_each(|name| site.world.node(name).kill());
+        scene.write(RECORD, bytes.len() / RECORD).await;
+        site.start(&dead).await;
+        scene.check().await;
+        let file = site.client("reader").await.open_path("file").await.unwrap();
+        let read_chunks = async |chunks: std::ops::Range<usize>| {
+            let before = scene.traffic().await;
+            for start in chunks.map(|nth| nth * CHUNK) {
+                assert!(file.read(start as u64, CHUNK).await.unwrap() == bytes[start..start + CHUNK]);
+            }
+            let after = scene.traffic().await;
+            (after.reads - before.reads, (after.read_bytes - before.read_bytes) as usize)
+        };
+        // A run's first two calls are not read ahead, and have to guess.
+        let ((guessing, _), (all, fetched)) = (read_chunks(0..2).await, read_chunks(0..8).await);
+        // Fifteen members tell of a chunk, and eight send it. Up to three more make a read quorum of the core.
+        let knowing = all - guessing;
+        assert!(knowing <= 6 * (15 + 8 + 3), "{knowing} requests for six chunks, and {guessing} for two");
+        assert!(fetched <= bytes.len() * 101 / 100, "{fetched} bytes were fetched");
+    });
+}
+
+#[test]
+fn read_ahead_does_not_ask_for_the_holders_of_records_that_are_on_their_first_seats() {
+    const CHUNK: usize = 4 << 20;
+    scenario(async |site| {
+        let scene = Scene::set(site).await;
+        scene.write(CHUNK, 6).await;
+        let (before, file) =
+            (scene.traffic().await, site.client("reader").await.open_path("file").await.unwrap());
+        for (nth, bytes) in contents(6 * CHUNK).chunks(CHUNK).enumerate() {
+            assert!(file.read((nth * CHUNK) as u64, CHUNK).await.unwrap() == bytes);
+        }
+        let reads = scene.traffic().await.reads - before.reads;
+        assert!(reads <= 6 * (8 + 3), "{reads} requests");
+    });
+}
+
+/// What the reader has learnt is out of date twice over: a holder dies, and another client overwrites bytes further on.
+#[test]
+fn holders_that_have_changed_since_they_were_learnt_give_no_wrong_byte() {
+    const CALL: usize = 300_001;
+    scenario(async |site| {
+        let scene = Scene::set(site).await;
+        let (dead, mut bytes) = (scene.names(&scene.mortal[..3]), contents(12 << 20));
+        dead.split(' ').for_each(|name| site.world.node(name).kill());
+        scene.write(RECORD, bytes.len() / RECORD).await;
+        site.start(&dead).await;
+        scene.check().await;
+        let (writer, reader) = (scene.client.open_path("file").await.unwrap(), site.client("reader").await);
+        let file = reader.open_path("file").await.unwrap();
+        for (nth, start) in (0..bytes.len() - CALL).step_by(CALL).enumerate() {
+            assert!(file.read(start as u64, CALL).await.unwrap() == bytes[start..start + CALL], "call {nth}");
+            if nth == 10 {
+                site.world.node(&scene.names(&scene.mortal[3..4])).kill();
+            }
+            let ahead = start + (3 << 20);
+            if nth % 4 == 3 && ahead + CALL < bytes.len() {
+                bytes[ahead..ahead + CALL].fill(nth as u8);
+                writer.write_all(ahead as u64, &bytes[ahead..ahead + CALL]).await.unwrap();
+            }
+        }
+    });
+}
+
 /// The first record has enough holders without the silent server, and so returns before anything shows that it is gone.
 #[test]
 fn a_spare_seat_takes_the_fragment_that_trails_to_a_silent_server() {

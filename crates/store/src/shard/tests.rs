@@ -401,7 +401,7 @@ fn a_lookup_pages_through_a_chunk_that_has_many_cuts() {
         while start < 1 << 20 {
             let range = start..1 << 20;
             let lookup = protocol::store::Lookup { at, file: FILE, chunk: 0, range, columns, floor: None };
-            let (found, _) = shard.look_up(&lookup, MemberState::CaughtUp).unwrap().unwrap();
+            let (found, _) = shard.look_up(&lookup, &[], MemberState::CaughtUp).unwrap().unwrap();
             assert!(found.cuts.len() <= shard.tuning.lookup_limit + 1 && found.end > start);
             seen.extend(found.cuts.iter().map(|cut| cut.from));
             start = found.end;

@@ -8,7 +8,7 @@ use engine::Blob;
 use layout::{MAX_CHUNK, MAX_FILE_SIZE};
 use protocol::quorum::MemberState;
 use protocol::size::{Outline, Reach};
-use protocol::store::{Answer, Chunks, Extent, Found, Frontier, Lookup, Refusal};
+use protocol::store::{Answer, Chunks, Extent, Found, Frontier, Lookup, RecordColumns, Refusal};
 use protocol::{FileEvent, FileId, Header, Holding, Ranges, Seats, Sighting};
 
 use super::records::Scan;
@@ -51,6 +51,7 @@ impl Shard<'_, '_> {
     pub(crate) fn look_up(
         &mut self,
         lookup: &Lookup,
+        known: &[RecordColumns],
         standing: MemberState,
     ) -> Result<Answer<(Found, Vec<Blocks>)>> {
         let &Lookup { file, chunk, floor, .. } = lookup;
@@ -94,8 +95,11 @@ impl Shard<'_, '_> {
         };
         let found =
             Found { standing, is_unsure: false, end, generation, cuts, records, sent: Vec::new(), unwritten };
-        let blocks =
-            if lookup.columns.is_empty() { Vec::new() } else { self.likely_live(lookup, &found, &entries) };
+        let blocks = if lookup.columns.is_empty() {
+            Vec::new()
+        } else {
+            self.likely_live(lookup, known, &found, &entries)
+        };
         Ok(Ok((found, blocks)))
     }
 
@@ -225,7 +229,13 @@ impl Shard<'_, '_> {
     }
 
     /// Leaves out what this member's own marks and cuts cover. `entries` are sorted highest first.
-    fn likely_live(&self, lookup: &Lookup, found: &Found, entries: &[Entry]) -> Vec<Blocks> {
+    fn likely_live(
+        &self,
+        lookup: &Lookup,
+        known: &[RecordColumns],
+        found: &Found,
+        entries: &[Entry],
+    ) -> Vec<Blocks> {
         let mut left = Ranges::new(lookup.range.start..found.end);
         let mut cuts = found.cuts.iter().peekable();
         let mut room = MAX_CHUNK as usize;
@@ -238,7 +248,9 @@ impl Shard<'_, '_> {
             if entry.is_marked() {
                 left.take(&live);
             }
-            let blocks = blocks_beside(&entry.header, lookup.columns, live);
+            let named = known.binary_search_by(|it| entry.header.version.cmp(&it.version));
+            let columns = named.map_or(lookup.columns, |nth| known[nth].columns);
+            let blocks = blocks_beside(&entry.header, columns, live);
             let bytes = entry.header.stripe.sealed_range(self.shard_id.seat, blocks.clone()).len();
             if let Some(fragment) = entry.fragment.filter(|_| (1..=room).contains(&bytes)) {
                 room -= bytes;
