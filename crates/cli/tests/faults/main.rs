@@ -31,5 +31,6 @@ mod mounted {
     mod stragglers;
     mod torn_logs;
     mod wide_codes;
+    mod write_behind_audit;
 }
 mod scene;

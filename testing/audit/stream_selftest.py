@@ -1,0 +1,136 @@
+"""Checks that stream_judge.py accepts a sound record, and notices each way of doctoring it."""
+
+import sys
+from collections.abc import Iterator
+
+from stream_data import JUNK, decode, encode
+from stream_judge import CLAIM_REACH, Entry, judge
+
+EIO = {"error": "EIO"}
+
+
+def call(name: str, t0: float, node: str, op: str, **fields: object) -> Entry:
+    """The name's first word is the descriptor."""
+    fd = name.split()[0]
+    return {"id": name, "client": fd, "fd": fd, "file": 1, "node": node, "op": op, "t0": t0, "t1": t0 + 0.5, **fields}
+
+
+def write(name: str, t0: float, node: str, start: int, end: int, tag: int) -> Entry:
+    return call(name, t0, node, "write", start=start, end=end, tag=tag, written=end - start)
+
+
+def read(name: str, t0: float, start: int, end: int, tag: int | None) -> Entry:
+    outcome = EIO if tag is None else {"runs": [[start, end, tag]] * (start < end)}
+    return call(name, t0, "f2", "read", start=start, end=end, way="pread", **outcome)
+
+
+def sound() -> dict[str, Entry]:
+    """Node f0 dies with bytes 2000 to 3000 in its memory. Its neighbours live. Then the job is run again."""
+    entries = [
+        write("left write", 1, "f1", 0, 1000, 1),
+        write("dead first", 1, "f0", 1000, 2000, 2),
+        call("dead fsync", 2, "f0", "fsync"),
+        write("dead second", 3, "f0", 2000, 3000, 2),
+        write("right write", 3, "f1", 5000, 6000, 3),
+        read("look buffered", 4, 2000, 3000, 2),
+        call("look size", 4, "f2", "size", size=6000),
+        call("look seek", 4, "f2", "seek", start=3000, data=5000),
+        write("one race", 4, "f1", 100, 200, 4),
+        write("two race", 4, "f2", 100, 200, 5),
+        read("look race", 5, 100, 200, 4),
+        read("look race again", 6, 100, 200, 4),
+        {"id": "fault", "op": "fault", "kind": "mount-kill", "nodes": ["f0"], "t0": 7, "t": 9},
+        call("dead close", 8, "f0", "close", error="ENOTCONN"),
+        call("left close", 8, "f1", "close"),
+        read("look lost", 10, 2000, 3000, None),
+        read("look synced", 10, 1000, 2000, 2),
+        read("look neighbour", 10, 5000, 6000, 3),
+        call("look claimed size", 10, "f2", "size", size=9000),
+        call("name link", 11, "f2", "vouch", way="link", **EIO),
+        read("look lost again", 12, 2500, 3000, None),
+        write("heir write", 13, "f1", 2000, 2400, 6),
+        call("heir close", 14, "f1", "close"),
+        read("look hole", 15, 2400, 3000, 0),
+        call("cut truncate", 16, "f1", "truncate", start=0),
+        write("new write", 17, "f1", 0, 4000, 7),
+        call("new close", 18, "f1", "close"),
+        {"id": "rerun", "op": "rerun", "file": 1, "t0": 16, "t": 19},
+        read("look new", 20, 0, 4000, 7),
+        read("look end", 20, 4000, 4000, 0),
+        call("look new size", 20, "f2", "size", size=4000),
+        call("name rename", 21, "f2", "vouch", way="rename"),
+        {"id": "health", "op": "health", "ok": True, "t": 22},
+        {"id": "mechanisms", "op": "mechanisms", "calls": 1000, "fragments": 50, "spare_bytes": 9, "t": 0},
+    ]
+    return {it["id"]: it for it in entries}
+
+
+#: The promise that must then be broken, the entry, and its new fields. A field of `None` is removed.
+DOCTORED: list[tuple[str, str, Entry]] = [
+    ("W1", "look buffered", {"runs": [[2000, 3000, JUNK]]}),
+    ("W1", "look buffered", {"runs": [[2000, 3000, 3]]}),
+    ("W1", "look buffered", {"runs": [[2000, 3000, 7]]}),
+    ("W2", "look buffered", {"runs": [[2000, 2999, 2], [2999, 3000, 0]]}),
+    ("W2", "look lost", {"error": None, "runs": [[2000, 3000, 0]]}),
+    ("W2", "look race", {"runs": [[100, 200, 1]]}),
+    ("W2", "look seek", {"start": 2999}),
+    ("W2", "look seek", {"data": None}),
+    ("W2", "look new", {"runs": [[0, 2000, 7], [2000, 3000, 2]]}),
+    ("W2", "look hole", {"runs": [[1999, 2000, 0]]}),
+    ("W2", "look hole", {"runs": [[5000, 6000, 0]]}),
+    ("W2", "heir write", {"start": 0, "end": 50, "written": 50}),
+    ("W2", "heir write", {"t0": 6, "t1": 6.5}),
+    ("W2", "heir close", {"t0": 15.8, "t1": 15.9}),
+    ("W3", "look race again", {"runs": [[100, 200, 5]]}),
+    ("W4", "look size", {"size": 5999}),
+    ("W4", "look size", {"size": 6001}),
+    ("W4", "look claimed size", {"size": 3001 + CLAIM_REACH}),
+    ("W4", "look lost", {"error": None, "runs": []}),
+    ("W4", "look new size", {"size": 9000}),
+    ("W4", "look end", {"runs": [[4000, 4100, 0]]}),
+    ("W5", "look buffered", {"runs": None, **EIO}),
+    ("W5", "look synced", {"runs": None, **EIO}),
+    ("W5", "look neighbour", {"runs": None, **EIO}),
+    ("W5", "look new", {"runs": None, **EIO}),
+    ("W5", "look end", {"end": 5000, "runs": None, **EIO}),
+    ("W5", "look lost", {"error": "EINVAL"}),
+    ("W5", "fault", {"nodes": ["s3"]}),
+    ("W5", "dead close", {"error": None}),
+    ("W5", "name link", {"error": None}),
+    ("W6", "left close", EIO),
+    ("W6", "new write", EIO),
+    ("W6", "new write", {"written": 10}),
+    ("W6", "name rename", EIO),
+    ("W7", "health", {"ok": False}),
+    ("W7", "health", {"op": "exit"}),
+    ("W7", "health", {"op": "hung"}),
+    ("W8", "mechanisms", {"fragments": 6000}),
+    ("W8", "mechanisms", {"spare_bytes": 0}),
+]
+
+
+def broken(record: dict[str, Entry]) -> set[str]:
+    calls, events = ([it for it in record.values() if ("fd" in it) == is_call] for is_call in (True, False))
+    return {promise for promise, _, _ in judge(calls, events)}
+
+
+def mistakes() -> Iterator[str]:
+    data = encode(1, 5, 10, 5_000_000) + bytes(3) + encode(1, 130, 0, 2) + encode(1, 6, 5_000_015, 1)
+    ends = [10, 5_000_010, 5_000_013, 5_000_015, 5_000_016]
+    if decode(1, 10, data) != list(zip(ends, ends[1:], [5, 0, 130, 6])):
+        yield "data is not decoded to its writers"
+    if any(decode(file, offset, data[:1000])[-1][2] != JUNK for file, offset in [(1, 11), (2, 10)]):
+        yield "data from another offset or file passes"
+    if found := broken(sound()):
+        yield f"the sound record breaks {found}"
+    for promise, name, fields in DOCTORED:
+        record = sound()
+        record[name] = {key: it for key, it in {**record[name], **fields}.items() if it is not None}
+        if promise not in broken(record):
+            yield f"{promise} misses {name} with {fields}"
+
+
+if __name__ == "__main__":
+    found = list(mistakes())
+    print("\n".join(found) or f"The judge noticed all {len(DOCTORED)} doctored records.")
+    sys.exit(bool(found))
