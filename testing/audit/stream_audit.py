@@ -12,7 +12,7 @@ import sys
 import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack
+from contextlib import ExitStack, nullcontext
 from pathlib import Path
 from typing import Any
 
@@ -21,7 +21,7 @@ from cluster import BIN, SCRATCH, say, sh
 from stream_client import BOARD_SLOTS, Orders, open_board
 from stream_faults import SERVER_FAULTS, Site
 
-MISHAPS = ["none", "job-kill", "mount-kill", "mount-pause", "mount-cut", "cut-and-kill"]
+MISHAPS = ["none", "job-kill", "mount-kill", "mount-pause", "mount-cut", "cut-and-kill", "all-kill"]
 CALL_SIZES = [8192, 8192, 47_001, 262_144, (1 << 20) + 13, 5_000_011]
 LOOKS = ["pread", "pread", "sendfile", "size", "seek"]
 MEDDLING = {
@@ -71,7 +71,7 @@ class Checkpoint:
     def __init__(self, site: Site, options: argparse.Namespace, dice: random.Random) -> None:
         self.site, self.options, self.dice = site, options, dice
         self.number = next(_NUMBERS)
-        self.size = dice.randint(options.mib << 19, options.mib << 20)
+        self.size = dice.randint(options.mib << 19, options.mib << 20) // 24 * 24  # Whole variables: see `launch`.
         self._tags = iter(range(1, 128))
         self._is_new = True
         self._new_board()
@@ -106,11 +106,15 @@ class Checkpoint:
         if not self.start("prepare", self.dice.choice(nodes), end=self.size, habits=habits).succeeds():
             return []
         ranks = []
-        for slot, (node, start, end) in enumerate(self.slabs(nodes, self.size), 1):
+        # The file has one variable or several, and each rank writes its share of each.
+        variables = self.dice.choice([1, 1, 3, 8])
+        length = self.size // variables
+        for slot, (node, start, end) in enumerate(self.slabs(nodes, length), 1):
+            shares = [(base + start, base + end) for base in range(0, variables * length, length)]
             habit = self.dice.choice(["plain", "plain", "close-only", "fsync-midway", "syncfs-midway", "flock"])
             pace = {"call": self.dice.choice(CALL_SIZES), "seconds": seconds * self.dice.uniform(0.3, 1)}
-            slab = {"start": start, "end": end, "slot": slot, "tags": self.take_tags(1)}
-            ranks.append(self.start("rank", node, habits=[habit], **pace, **slab))
+            tags = self.take_tags(1)
+            ranks.append(self.start("rank", node, habits=[habit], shares=shares, slot=slot, tags=tags, **pace))
         return ranks
 
     def meddle(self, nodes: list[str], habits: list[str]) -> list[Program]:
@@ -144,10 +148,15 @@ def episode(site: Site, file: Checkpoint, mishap: str, dice: random.Random) -> N
     ranks = file.launch(site.nodes, [], dice.choice([0.5, 2, 4]))
     meddlers, board = file.meddle(site.nodes, MEDDLING[meddling]), file.board
     victim = dice.choice(ranks)
-    point = dice.randint(victim.orders.start + 1, victim.orders.end)
+    point = dice.randint(*dice.choice(victim.orders.shares)) or 1
     while board[victim.orders.slot] < point and victim.is_running():
         time.sleep(0.002)
     node = victim.orders.node
+    if mishap == "all-kill":
+        with site.fault(mishap, *site.nodes), site.dead(*site.cluster.addr, *site.nodes):
+            board[0] = 1
+            all_succeed(ranks + meddlers)
+        mishap = "none"
     others = [it for it in site.nodes if it != node]
     is_requeued = mishap != "none" and (mishap not in ("mount-pause", "mount-cut") or dice.random() < 0.6)
     with ExitStack() as fault:
@@ -190,7 +199,7 @@ def show_mechanisms(site: Site, file: Checkpoint) -> None:
     members = site.group_of_new_file(file.path(node))
     width, before = site.data + site.parities, site.rows()
     with site.paused(*[site.cluster.name(before[members[width - 1]]["address"])] * bool(site.spares)):
-        file.start("rank", node, end=file.size, call=8192, slot=1, tags=file.take_tags(1)).succeeds()
+        file.start("rank", node, shares=[(0, file.size)], call=8192, slot=1, tags=file.take_tags(1)).succeeds()
 
     def gain(counter: str, servers: list[str]) -> int:
         return sum(after[it]["traffic"][counter] - before[it]["traffic"][counter] for it in servers)
@@ -243,7 +252,8 @@ def main() -> int:
 
     def hit_servers(dice: random.Random) -> None:
         for kind in itertools.cycle(dice.sample(options.faults, len(options.faults))):
-            site.hit_servers(kind, dice)
+            with site.servers_turn:
+                site.hit_servers(kind, dice)
             time.sleep(dice.uniform(2, 8))
             if is_over:
                 return
@@ -259,7 +269,8 @@ def main() -> int:
                     if turn >= len(options.mishaps) and time.monotonic() > end:
                         break
                     kept.append(Checkpoint(site, options, random.Random(dice.random())))
-                    episode(site, kept[-1], mishap, kept[-1].dice)
+                    with site.servers_turn if mishap == "all-kill" else nullcontext():
+                        episode(site, kept[-1], mishap, kept[-1].dice)
                     if len(kept) > 5:
                         old = kept.pop(dice.randrange(1, 4))
                         old.read_back(site.nodes)

@@ -36,6 +36,8 @@ class Orders:
     seed: int
     start: int = 0
     end: int = 0
+    #: The ranges that a rank writes, in order.
+    shares: list[tuple[int, int]] = field(default_factory=list)
     slot: int = 0
     call: int = 1 << 20
     seconds: float = 0
@@ -79,7 +81,7 @@ class Client:
 
     @contextmanager
     def opened(self, flags: int) -> Iterator[int]:
-        with self.call("truncate", start=0) if flags & os.O_TRUNC else self.call("open"):
+        with self.call("truncate", start=0) if flags & os.O_TRUNC else self.call("open", writable=bool(flags)):
             fd = os.open(self.orders.path, flags)
         self._descriptors[fd] = f"{self.orders.name}.{self._calls}"
         try:
@@ -170,16 +172,15 @@ class Client:
 
     def rank(self) -> None:
         orders = self.orders
-        starts = range(orders.start, orders.end, orders.call)
-        sync_at = self.dice.choice(starts) if {"fsync-midway", "syncfs-midway"} & {*orders.habits} else None
+        calls = [(at, min(at + orders.call, end)) for start, end in orders.shares for at in range(start, end, orders.call)]
+        sync_at = self.dice.choice(calls)[0] if {"fsync-midway", "syncfs-midway"} & {*orders.habits} else None
         with self.opened(self.dice.choice([os.O_RDWR, os.O_WRONLY])) as fd:
             if "flock" in orders.habits:
                 with self.call("lock", fd):
                     fcntl.flock(fd, fcntl.LOCK_SH)
             began = time.monotonic()
-            for done, start in enumerate(starts):
-                time.sleep(max(0, began + orders.seconds * done / len(starts) - time.monotonic()))
-                end = min(start + orders.call, orders.end)
+            for done, (start, end) in enumerate(calls):
+                time.sleep(max(0, began + orders.seconds * done / len(calls) - time.monotonic()))
                 self.write(fd, orders.tags[0], start, end)
                 self.board[orders.slot] = end
                 if start == sync_at:

@@ -4,6 +4,7 @@ import itertools
 import json
 import random
 import shutil
+import threading
 import time
 from collections.abc import Iterator
 from contextlib import AbstractContextManager, contextmanager
@@ -12,7 +13,7 @@ from typing import Any
 
 from cluster import BIN, Cluster, group, must, say, sh
 
-SERVER_FAULTS = ["restart", "pause", "cut", "slow", "crowd", "leader", "wipe", "old-disk", "power"]
+SERVER_FAULTS = ["restart", "pause", "cut", "slow", "crowd", "leader", "wipe", "old-disk", "power", "drain"]
 _TABLES = itertools.count()
 
 
@@ -21,6 +22,8 @@ class Site:
         self._events = (record / "events").open("a", buffering=1)
         self.data, self.parities, self.spares = [*map(int, code.split("+")), 0][:3]
         self.flags = flags
+        #: Held while daemons are being failed, so that only one thread does that.
+        self.servers_turn = threading.Lock()
         self.cluster: Any = Cluster(servers, code, 120, 0, lambda **it: self.note("exit", **it))
         self.nodes = [f"f{number}" for number in range(mounts)]
         for node in self.nodes:
@@ -94,6 +97,8 @@ class Site:
         some = dice.sample(cluster.stores, most if kind == "crowd" else dice.randint(1, most))
         if kind in ("wipe", "old-disk"):
             return self._lose_disk(kind, some[0]) if self.await_health() else None
+        if kind == "drain":
+            return self._drain(some[0]) if self.await_health() else None
         if kind == "leader":
             some = [cluster.name(cluster.status(30).get("leader") or cluster.addr["m"])]
         some = {"power": list(cluster.addr), "cut": some[:1]}.get(kind, some)
@@ -106,6 +111,15 @@ class Site:
                 return
             with self.suffering(kind, some):
                 time.sleep(seconds)
+
+    def _drain(self, server: str) -> None:
+        """Takes a server out as the runbook says, and adds a new one at its address."""
+        address = self.cluster.addr[server]
+        with self.fault("drain", server):
+            is_drained, says = self.cluster.attempt(f"server drain {address}", 240)
+            self.note("health", ok=is_drained, says=says)
+            if is_drained:
+                self._lose_disk("wipe", server)
 
     def _lose_disk(self, kind: str, server: str) -> None:
         disk = Path(self.cluster.dir(server))

@@ -247,8 +247,13 @@ class File:
             # As on any Linux file system, it reports a loss in any file that no `syncfs` has reported yet.
             if not self.faults_of(call["node"], -inf, call["t1"]):
                 yield "W6", "EIO from syncfs on a node that never failed", call
-        elif not (error == "EIO" and own and op != "size"):
-            yield "W6", f"{error} from {op} on a sound node", call
+        elif not (error == "EIO" and op != "size" and any(self.was_taken_over(call, it) for it in own)):
+            yield "W6", f"{error} from {op}, though its node is sound or nobody has taken the file over", call
+
+    def was_taken_over(self, call: Entry, fault: Entry) -> bool:
+        """Whether another node opened the file for writing or truncated it after the caller's node fell silent."""
+        rivals = [it for it in self.calls if it["node"] != call["node"] and it["t0"] < call["t1"]]
+        return any(it["t1"] > fault["t0"] and (it.get("writable") or it["op"] == "truncate") for it in rivals)
 
     def check(self) -> Iterator[Finding]:
         for call in self.calls:

@@ -99,6 +99,7 @@ DOCTORED: list[tuple[str, str, Entry]] = [
     ("W5", "name link", {"error": None}),
     ("W6", "left close", EIO),
     ("W6", "new write", EIO),
+    ("W6", "fault", {"kind": "mount-pause"}),
     ("W6", "new write", {"written": 10}),
     ("W6", "name rename", EIO),
     ("W7", "health", {"ok": False}),
