@@ -47,6 +47,10 @@ pub struct Daemon {
     /// same, for any may come to lead [default: 60s]
     #[arg(long, value_name = "TIME", value_parser = values::duration)]
     grace: Option<Duration>,
+    /// How long it keeps its seats where there are spare seats, which take over its data after the grace. If it returns within
+    /// this time, it catches up only on what it has missed [default: 15 times the grace]
+    #[arg(long, value_name = "TIME", value_parser = values::duration)]
+    long_grace: Option<Duration>,
     /// Promise that this virtual machine is never paused with its clocks stopped, so that reads and names need ask fewer
     /// storage servers. A physical x86 machine trusts its clock anyway: give `no` on a virtual machine that passes for one
     #[arg(long, value_name = "yes|no", num_args = 0..=1, require_equals = true)]
@@ -117,6 +121,7 @@ impl Daemon {
         [&self.dir, &anchors].into_iter().try_for_each(|dir| process::check_directory(dir))?;
         let Entrance { meta, key } = self.access.resolve()?;
         let mut tuning = Tuning::default();
+        tuning.cluster.long_grace = self.long_grace;
         tuning.cluster.grace = self.grace.unwrap_or(tuning.cluster.grace);
         tuning.store.trusts_clock = self.trust_clocks.unwrap_or_else(|| !host::may_be_frozen());
         tuning.cluster.trusts_clock = tuning.store.trusts_clock;

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use anyhow::Result;
 use layout::Code;
-use protocol::cluster::GetStatus;
+use protocol::cluster::{GetStatus, WantSpareSeats};
 use protocol::meta::{MIN_DOMAINS, Waiting};
 use protocol::status::{ServerStatus, Status};
 
@@ -23,6 +23,11 @@ pub struct Format {
     /// Data and parity fragments, and perhaps spare seats, as in 16+4+8 [default: the widest usual code that leaves a failure domain spare]
     #[arg(long, value_name = "K+M", value_parser = crate::values::new_code)]
     code: Option<Code>,
+    /// Add as many spare seats to the code as the failure domains allow, now and as the cluster grows. Large writes then go around
+    /// servers that are slow, full or down. Experimental
+    // Off unless `protocol::placing::SPARE_SEATS_BY_DEFAULT` says otherwise. The reasons are there, and in journal/spare-seats.md.
+    #[arg(long)]
+    spare_seats: bool,
     #[command(flatten)]
     access: Access,
 }
@@ -34,7 +39,8 @@ impl Format {
         let mut last = None;
         let (formatted, status) = process::block_on(async {
             let link = entrance.meta_link();
-            let format = link.format(self.servers, self.code, |&waiting| match waiting {
+            let spare_seats = WantSpareSeats(self.spare_seats || WantSpareSeats::by_default(self.code).0);
+            let format = link.format_with(self.servers, self.code, spare_seats, |&waiting| match waiting {
                 _ if last.replace(waiting) == Some(waiting) => {}
                 Waiting::MetadataNode => {
                     eprintln!(

@@ -62,6 +62,7 @@ cues! {
     DiskBelowItsFloor = "disk below its floor",
     DiskWentBack = "disk went back",
     EntrustedWithAFragment = "entrusted with a fragment",
+    CalledUpForAnAbsentHolder = "called up for an absent holder",
     ExcusedByCounting = "excused by counting",
     ExcusedFromARecord = "excused from a record",
     ExhaustedMemberMissesATruncate = "exhausted member misses a truncate",

@@ -9,6 +9,7 @@ use bytes::Bytes;
 use consensus::{Replica, VoterId};
 use futures::future::{BoxFuture, join_all};
 use parking_lot::Mutex;
+use protocol::cluster::WantSpareSeats;
 use protocol::history::Stamp;
 use protocol::meta::{
     Answer, Ask, Directory, Format, FormatError, FormatProgress, Greeting, MIN_DOMAINS, NodeReport, Question,
@@ -162,7 +163,7 @@ impl RpcHandler {
                 self.replica.learn_addresses(addresses);
                 Some((Verdict::Answered, wire::encode(&self.replica.addresses())))
             }
-            Question::Format(format) => self.format(format).await,
+            Question::Format(format, spare_seats) => self.format(format, spare_seats).await,
             Question::Call(id, request) => self.call(id, request, seen).await.map(|(reply, at)| {
                 stamp = at;
                 reply
@@ -279,9 +280,9 @@ impl RpcHandler {
         }
     }
 
-    async fn format(&self, format: Format) -> Option<Reply> {
+    async fn format(&self, format: Format, spare_seats: WantSpareSeats) -> Option<Reply> {
         let progress: FormatProgress = match self.context.directory() {
-            None => self.found(format).await?,
+            None => self.found(format, spare_seats).await?,
             Some(own) if own.cluster == format.cluster => {
                 let progress: FormatProgress =
                     Ok((!self.office()?.is_formatted()).then_some(Waiting::Forming));
@@ -295,7 +296,7 @@ impl RpcHandler {
     }
 
     /// Begins a format here, if this is the node to do it and the time has come.
-    async fn found(&self, format: Format) -> Option<FormatProgress> {
+    async fn found(&self, format: Format, spare_seats: WantSpareSeats) -> Option<FormatProgress> {
         let node = &self.context.node;
         let review = {
             let lobby = self.lobby.lock();
@@ -306,7 +307,7 @@ impl RpcHandler {
         }
         let begin = async {
             self.seat_first_voters().await?;
-            let command = crate::command::Command::from(format::Command::Begin(format));
+            let command = crate::command::Command::from(format::Command::BeginWith(format, spare_seats));
             // If this node is deposed, the next request for the format proposes the command again.
             if self.replica.next_tenure().await.propose(None, wire::encode(&command)).await.is_ok() {
                 self.chartered.notify_one();

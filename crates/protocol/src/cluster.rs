@@ -41,6 +41,7 @@ crate::calls! {
         SettleFiles => bool,
         ListSettled => Vec<(FileId, Epoch)>,
         Maintain => Result<(), MaintenanceError>,
+        WantSpareSeats => (),
     }
 }
 
@@ -197,6 +198,17 @@ pub struct SetCode {
     pub code: Code,
     /// See [`layout::Layout::first_code`].
     pub first_code: Option<Code>,
+}
+
+/// Says whether the code of new files is to gain spare seats, as far as the cluster's size allows now or later.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct WantSpareSeats(pub bool);
+
+impl WantSpareSeats {
+    /// What a format gets that does not say. A code that is named is taken as it is.
+    pub fn by_default(code: Option<Code>) -> Self {
+        Self(crate::placing::SPARE_SEATS_BY_DEFAULT && code.is_none())
+    }
 }
 
 /// Dissolves the groups of a code that no file or directory has.
@@ -449,6 +461,8 @@ pub struct HeartbeatReply {
     pub inodes: u64,
     /// The seats for which only rescues should be decoded, because their formers are back with the fragments.
     pub paused_rebuilds: std::collections::BTreeSet<(GroupId, layout::Seat)>,
+    /// For each of its groups that has absent members.
+    pub absences: std::collections::BTreeMap<GroupId, crate::placing::Absence>,
 }
 
 /// The tombstones of a run of file ids.

@@ -103,7 +103,7 @@ pub enum Question {
     /// whether it has seen its group seat several voters.
     Enlist,
     /// To form a cluster, or to say how far that has got. The reply is a [`FormatProgress`].
-    Format(Format),
+    Format(Format, crate::cluster::WantSpareSeats),
     /// A request for the leader.
     Call(RequestId, Request),
     /// The last stamp that its storage server was given. The reply is an `Option<Stamp>`.

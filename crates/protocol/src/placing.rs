@@ -3,20 +3,32 @@
 //! A record needs [`Code::filled`] fragments, on any seats. Once it has them it is *placed*, and the other seats are *excused*: they
 //! keep its mark, so that they free what it covers, but want no fragment. A seat is excused in one of two ways.
 //!
-//! - **It is told.** In the record's own epoch, one holder's log says that the record is placed. No disk has been lost since,
-//!   because a restart begins a new epoch. This is all that a healthy write costs the seats that it leaves out.
+//! - **It is told.** A peer's log names the holders, and enough of them have [not restarted](Group::unbroken_since) since the
+//!   record was written. A server loses a disk only with a restart, so those still hold it. This is all that a healthy write costs the
+//!   seats that it leaves out, even one that was down at the time.
 //! - **It counts.** Any other mark makes the member want its fragment, as it would with no spare seats. It then polls the group,
 //!   and [`duty`] says whether to heal, to wait for another seat, or to stop wanting.
 //!
 //! A seat that loses a fragment counts again. So whenever a record is short, some seat wants it, and a member that wants
 //! nothing may still lack a record. `testing/model` checks that as S11.
 //!
+//! A holder that is down cannot count. After a grace the service declares it [absent](Absence), and excused seats count in its place.
+//!
 //! Compactions are the exception. One is complete only once every seat holds it, and the spare seats then free their fragments.
 //! A count would include those, so the first seats always keep a compaction, and the spare seats never do.
 
 use layout::{Code, Seat};
 
-use crate::{Header, Sabotage, Seats, sabotaged};
+use serde::{Deserialize, Serialize};
+
+use crate::{Epoch, Group, Header, Sabotage, Seats, sabotaged};
+
+/// Whether a cluster that was never told otherwise gives new files as many spare seats as its size allows. That includes a cluster
+/// from an earlier release, and one that is formatted with no `--code`.
+///
+/// Spare seats let a checkpoint go at the sum of the servers' speeds when several are slow or dead. They are off because they have
+/// had little independent testing. Turn them on once that has failed to break them. See `journal/spare-seats.md`.
+pub const SPARE_SEATS_BY_DEFAULT: bool = false;
 
 /// What a member should do about a marked record whose fragment it lacks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -51,7 +63,53 @@ impl Header {
     /// is nearly always the same one, and so has many records to tell of in one message. Members may know different holders, but the
     /// first of all those who mark the record has none before it.
     pub fn is_announced_for(&self, seat: Seat, holders: Seats) -> bool {
-        self.is_placed_on(holders) && holders.iter().any(|holder| holder < seat)
+        self.is_placed_on(holders) && holders.iter().next() != Some(seat)
+    }
+}
+
+impl Group {
+    /// The seats whose servers are still in the run that they were in during this epoch.
+    pub fn unbroken_since(&self, epoch: Epoch) -> Seats {
+        let is_unbroken = |&seat: &Seat| {
+            let member = self.member(seat);
+            member.joined <= epoch && !member.forced || sabotaged(Sabotage::TrustRestartedHolder)
+        };
+        self.code.seats().filter(is_unbroken).collect()
+    }
+}
+
+/// The members of a group that have been silent for long, but keep their seats. Free seats heal in their place.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Absence {
+    /// Those that are past the short grace. They are made up for only in the records that can bear no further loss.
+    pub down: Seats,
+    /// Those of them that are past the usual grace, and are made up for in every record.
+    pub overdue: Seats,
+}
+
+impl Absence {
+    /// Whether [`Self::calls_up`] can hold for any record.
+    pub fn may_leave_short(self, code: Code) -> bool {
+        !self.overdue.is_empty() || self.down.len() >= code.losses()
+    }
+
+    /// Whether the member in `seat`, which was excused from a record because of these holders, should count them again.
+    ///
+    /// If all eight free seats counted, each would poll the group, and the same one would heal every record. So each record puts the
+    /// free seats in an order of its own, and only as many count as it may lack fragments. This only spreads the work: should a record stay
+    /// short, the absent member counts it when it returns, or else its successor does.
+    pub fn calls_up(self, seat: Seat, header: &Header, holders: Seats, group: &Group) -> bool {
+        let code = header.stripe.code;
+        let is_at_risk = (holders - self.down).len() <= code.k();
+        let missing = if is_at_risk { self.down } else { self.overdue };
+        let lack = code.filled().saturating_sub((holders - missing).len());
+        let free = Vec::from_iter((Seats::all(code) - holders - self.down).iter());
+        let first = header.stripe.salt as usize % free.len().max(1);
+        // The seat whose turn it is may hold the record already, because it has made up for this member's former.
+        let owes_a_turn = !code.is_spare(seat) && group.member(seat).since > header.epoch;
+        header.is_counted()
+            && lack > 0
+            && (owes_a_turn || free.iter().cycle().skip(first).take(lack).any(|&it| it == seat))
     }
 }
 

@@ -240,6 +240,8 @@ rules! {
     OfferAroundCore,
     /// A member is excused from healing a record that is one fragment short.
     ExcuseEarly,
+    /// A member is excused from healing a record on the word that a server held it, though that has restarted since.
+    TrustRestartedHolder,
     /// A blank member that adopts a header counts as one that has only restarted.
     AdoptAsSound,
     /// A successor never counts against an offer that its former held only tentatively.

@@ -303,7 +303,7 @@ impl LogEntry {
     /// Whether this seat keeps it. Those outside the [core](Code::core) keep nothing of a narrow record.
     pub fn concerns(&self, seat: Seat) -> bool {
         match self {
-            Self::Marked(header) | Self::Placed(header) | Self::Unmarked(header, _) => {
+            Self::Marked(header) | Self::Placed(header, _) | Self::Unmarked(header, _) => {
                 header.stripe.code.has_seat(seat)
             }
             Self::FileEvent(..) => true,
@@ -764,8 +764,8 @@ pub enum LogEntry {
     FileEvent(FileId, FileEvent),
     /// A record that may or may not be complete. These are kept apart from the log.
     Unmarked(Header, Holding),
-    /// A record is complete, and has all its fragments on other seats than the reader's: see [`crate::placing`].
-    Placed(Header),
+    /// A record is complete, and these seats have had all its fragments between them: see [`crate::placing`].
+    Placed(Header, Seats),
 }
 
 /// Part of what a member knows.
@@ -800,7 +800,7 @@ impl Page {
     /// Whether it could come from a group with this code.
     pub fn fits(&self, code: Code) -> bool {
         self.news.iter().all(|news| match news {
-            LogEntry::Marked(header) | LogEntry::Placed(header) | LogEntry::Unmarked(header, _) => {
+            LogEntry::Marked(header) | LogEntry::Placed(header, _) | LogEntry::Unmarked(header, _) => {
                 header.stripe.fits(code)
             }
             LogEntry::FileEvent(..) => true,

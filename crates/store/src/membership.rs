@@ -99,6 +99,7 @@ pub(crate) struct Member {
     pub(crate) demanded_for_size: BTreeSet<protocol::Version>,
     pub(crate) unfinished: Unfinished,
     pub(crate) live_files: Option<shard::LiveFiles>,
+    pub(crate) recount: workers::Recount,
     pub(crate) term: EpochState,
 }
 
@@ -125,7 +126,7 @@ pub(crate) struct EpochState {
     pub(crate) quiesced: Quiesced,
     pub(crate) covered_prefixes: shard::CoveredPrefixes,
     pub(crate) wakers: Arc<Wakers>,
-    _workers: [Task; 5],
+    _workers: [Task; 6],
 }
 
 /// Wakes a seat's workers.
@@ -136,6 +137,7 @@ pub(crate) struct Wakers {
     pub(crate) demanded: Notify,
     pub(crate) staged: Notify,
     pub(crate) barred: Notify,
+    pub(crate) absence: Notify,
 }
 
 impl Seats {
@@ -631,6 +633,7 @@ fn join(
         demanded: Vec::new(),
         demanded_for_size: BTreeSet::new(),
         unfinished: Unfinished::default(),
+        recount: Default::default(),
         term,
     })
 }

@@ -108,6 +108,7 @@ impl Cluster {
         let number = self.made.replace(self.made.get() + 1);
         let node = self.world.node(&format!("{}{number}", if role == Role::Meta { "meta" } else { "store" }));
         node.set_disk_latency(self.plan.disk_latency);
+        node.set_disk_rate(self.plan.slow_disk_rate.filter(|_| number % 4 == 1));
         self.daemons.borrow_mut().push(Rc::new(Daemon {
             node,
             role,

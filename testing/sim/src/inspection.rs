@@ -149,6 +149,18 @@ pub(crate) async fn inspect_file(
     eventually(check).await.map_err(|why| Failure::Unhealed(format!("file {file}: {why}")))
 }
 
+/// Whether a seat of a file's first group has no fragment of the file's first byte.
+pub(crate) async fn is_excused(cluster: &Cluster, client: &client::Client, file: FileId, seat: Seat) -> bool {
+    let Ok(Stripes::File { layout, groups, .. }) = client.get_stripes(file).await else {
+        panic!("it is a file")
+    };
+    let piece = layout.pieces(0..1).next().expect("a byte is in a piece");
+    let group = groups.iter().find(|group| group.id == piece.group).expect("the layout's groups are listed");
+    let held =
+        Member::new(cluster, group, seat).inspect_piece(file, &piece).await.expect("the member is healed");
+    held.iter().all(|record| record.holding == Holding::Excused)
+}
+
 /// The fragment that a member has of the first record in a piece of a file.
 pub(crate) async fn first_fragment(
     cluster: &Cluster,

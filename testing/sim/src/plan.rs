@@ -22,6 +22,8 @@ const WIDE_SHARE: f64 = 0.06;
 /// Codes with spare seats: with no core, with a core that any k + 1 seats meet, and with one that they need not.
 const SPARE_CODES: [(u32, &str); 5] = [(2, "4+2+1"), (2, "6+2+1"), (4, "6+2+3"), (1, "8+3+4"), (1, "16+4+8")];
 const SPARE_SHARE: f64 = 0.05;
+/// A block of 4 KiB then takes about a millisecond.
+const SLOW_DISK_RATE: u64 = 4 << 20;
 /// The share of seeds whose cluster changes its code.
 const MIXED_SHARE: f64 = 0.15;
 /// The choices for [`Plan::kill_share`].
@@ -52,6 +54,8 @@ pub struct Plan {
     pub(crate) page: usize,
     pub(crate) latency: Latency,
     pub(crate) disk_latency: Latency,
+    /// The bytes a second to which every fourth daemon's disk is capped.
+    pub(crate) slow_disk_rate: Option<u64>,
     pub(crate) clients: usize,
     pub(crate) workers: usize,
     /// How long a call waits before it fails.
@@ -157,6 +161,10 @@ impl Plan {
             self.faults.push((8, Fault::Silence));
             self.twin_loss |= dice.chance(0.4);
         }
+        // Writers choose among seats by speed. A draw of its own would change the run of every seed.
+        if code.spares() > 0 && self.bursts.is_multiple_of(3) {
+            self.slow_disk_rate = Some(SLOW_DISK_RATE);
+        }
         let (chunk, span) = (scale(self.chunk.into()) as u32, scale(self.span));
         Self { code, servers: code.n().max(MIN_DOMAINS) + spares, chunk, span, ..self }
     }
@@ -228,7 +236,8 @@ impl Plan {
 
     fn gentled(mut self) -> Self {
         self.faults.retain(|(_, fault)| fault.is_single());
-        Self { gentle: true, deadline: AGES, latency: Latency::QUICK, disk_latency: Latency::QUICK, ..self }
+        let (latency, disk_latency) = (Latency::QUICK, Latency::QUICK);
+        Self { gentle: true, deadline: AGES, latency, disk_latency, slow_disk_rate: None, ..self }
     }
 
     pub(crate) fn draw_stormy(dice: &Dice) -> Self {
@@ -261,6 +270,7 @@ impl Plan {
             page: dice.pick(&[2, 7, 1024]),
             latency: latency(dice),
             disk_latency: latency(dice),
+            slow_disk_rate: None,
             clients: dice.range(2..=4),
             workers: dice.range(1..=3),
             deadline: dice.weighted(&[(3, AGES), (1, IMPATIENCE)]),
@@ -313,6 +323,8 @@ impl Plan {
     pub(crate) fn tuning(&self) -> node::Tuning {
         let mut tuning = node::Tuning::default();
         tuning.cluster.grace = self.grace;
+        // Some faults outlast it, and a cluster that has lost a server is whole again well within a check's patience.
+        tuning.cluster.long_grace = Some(self.grace * 3 / 2);
         tuning.cluster.unit = self.unit;
         tuning.store.trusts_clock = self.trusts_clocks;
         tuning.store.relays = self.relays;

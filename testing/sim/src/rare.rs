@@ -9,6 +9,10 @@ const OUT_OF_REACH: &[(Cue, &str)] = &[
     (Cue::BackupTakesEntriesAmongItsPages, "needs large tables; staged in the node's tests of backups"),
     (Cue::BrokenInvariant, "only a bug reaches it"),
     (Cue::BufferLostWithItsLease, "needs an unsent write at a lapse; staged in the node's tests of buffers"),
+    (
+        Cue::CalledUpForAnAbsentHolder,
+        "needs spare seats and a long outage; staged in the node's tests of spare seats",
+    ),
     (Cue::CodeRemoved, "drawn seeds remove no code; staged in the node's tests of upgrades"),
     (Cue::DecodeTimedOut, "needs a peer that takes a run and then stalls for a minute"),
     (

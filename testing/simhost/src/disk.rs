@@ -88,6 +88,7 @@ struct OpenFile {
 impl OpenFile {
     fn write(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
         let is_ordered = self.stores_data_before_length();
+        self.process.node.book_disk(bytes.len());
         let mut drive = self.process.change_disk()?;
         drive.file(self.inode).is_ordered = is_ordered;
         drive.write(self.inode, offset, bytes)
@@ -102,6 +103,7 @@ impl OpenFile {
 impl DiskFile for OpenFile {
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<usize> {
         self.assert_aligned(offset, buffer);
+        self.process.node.book_disk(buffer.len());
         self.process.inspect_disk()?.read(self.inode, offset, buffer)
     }
 

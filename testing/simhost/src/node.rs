@@ -13,6 +13,7 @@ use tokio::time::Instant;
 use crate::drive::Drive;
 use crate::network::{Network, Station};
 use crate::process::Process;
+use crate::throttle::Throttle;
 use crate::world::Referee;
 use crate::{Dice, Image, Latency};
 
@@ -72,6 +73,7 @@ struct State {
     /// See [`Node::boot_for_scenario`].
     shares_timers: bool,
     disk_latency: Latency,
+    disk_rate: Option<Throttle>,
     /// How many more changes the disk takes before the process is stopped.
     fuse: Option<(u32, Stop)>,
 }
@@ -107,6 +109,7 @@ impl Node {
             nap: None,
             shares_timers: false,
             disk_latency: Latency::QUICK,
+            disk_rate: None,
             fuse: None,
         });
         let (station, drive) = (network.attach(name), Mutex::new(Drive::new(dice.fork())));
@@ -259,6 +262,13 @@ impl Node {
     /// Sets how long its blocking jobs take.
     pub fn set_disk_latency(&self, latency: Latency) {
         self.0.state.lock().disk_latency = latency;
+    }
+
+    /// Caps its disk at so many bytes a second, read and written. `None` lifts the cap.
+    ///
+    /// A blocking job runs at one instant, so its bytes hold up the next job, and not the job itself.
+    pub fn set_disk_rate(&self, bytes_per_second: Option<u64>) {
+        self.0.state.lock().disk_rate = bytes_per_second.map(Throttle::new);
     }
 
     /// Like `fsfreeze`, for reads too: while the disk hangs, no blocking job runs.
@@ -420,7 +430,17 @@ impl Node {
         self.0.drive.lock()
     }
 
+    pub(crate) fn book_disk(&self, bytes: usize) {
+        if let Some(rate) = &mut self.0.state.lock().disk_rate {
+            rate.book(bytes);
+        }
+    }
+
     pub(crate) async fn await_disk(&self) {
+        let busy_until = || self.0.state.lock().disk_rate.map(|rate| rate.free_from());
+        while let Some(end) = busy_until().filter(|&end| end > Instant::now()) {
+            tokio::time::sleep_until(end).await;
+        }
         if *self.0.disk_hangs.borrow() {
             self.0.disk_hangs.subscribe().wait_for(|hangs| !hangs).await.expect("this node holds the sender");
         }

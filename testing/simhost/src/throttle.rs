@@ -18,13 +18,17 @@ pub(crate) struct Throttle {
 
 impl Throttle {
     pub(crate) fn new(bytes_per_second: u64) -> Self {
-        assert!(bytes_per_second > 0, "to stop a link, cut it");
+        assert!(bytes_per_second > 0, "to stop a link, cut it; to stop a disk, hang it");
         Self { bytes_per_second, free_from: Instant::now() }
     }
 
     /// The most bytes to book at once.
     pub(crate) fn turn(&self) -> usize {
         ((self.bytes_per_second as f64 * TURN.as_secs_f64()) as usize).max(1)
+    }
+
+    pub(crate) fn free_from(&self) -> Instant {
+        self.free_from
     }
 
     /// Queues so many bytes, and says when the last has crossed.

@@ -1,7 +1,7 @@
-//! `code set`, `code add` and `code remove`: the erasure codes that new files can have.
+//! `code set`, `code add`, `code spare-seats` and `code remove`: the erasure codes that new files can have.
 
 use anyhow::{Context, Result};
-use protocol::cluster::{AddCode, GetStatus, RemoveCode, SetCode};
+use protocol::cluster::{AddCode, GetStatus, RemoveCode, SetCode, WantSpareSeats};
 
 use super::{Admin, status_json};
 use crate::{format, process};
@@ -30,6 +30,15 @@ pub enum Code {
         #[command(flatten)]
         admin: Admin,
     },
+    /// Have the code of new files gain as many spare seats as the failure domains allow, now and as the cluster grows. Experimental
+    #[command(after_help = "Example:\n  stripeline code spare-seats on")]
+    SpareSeats {
+        /// With `off` the code stays as it is, and `code set` can take its spare seats away
+        #[arg(value_name = "on|off", action = clap::ArgAction::Set, value_parser = clap::builder::BoolishValueParser::new())]
+        are_wanted: bool,
+        #[command(flatten)]
+        admin: Admin,
+    },
     /// Drop a code that no file or directory has. `stripeline migrate` moves them off it
     #[command(after_help = "Example:\n  stripeline code remove 1+2")]
     Remove {
@@ -52,6 +61,19 @@ impl Code {
                     let text =
                         || format!("Existing files keep their codes.\n{}", format::describe_code(&status));
                     admin.print(|| status_json(&status), text)
+                }
+                Self::SpareSeats { are_wanted, admin } => {
+                    let link = admin.link()?;
+                    link.call(WantSpareSeats(are_wanted)).await?;
+                    let status = link.call(GetStatus).await?;
+                    let text = match are_wanted {
+                        true => {
+                            "New files get spare seats once all servers are up, if the code and the failure domains allow; \
+                                 `stripeline status` shows their code.\nExisting files keep theirs until `stripeline migrate`.\n"
+                        }
+                        false => "The code of new files no longer gains spare seats.\n",
+                    };
+                    admin.print(|| status_json(&status), || text.into())
                 }
                 Self::Remove { code, admin } => {
                     let link = admin.link()?;

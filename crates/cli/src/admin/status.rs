@@ -200,8 +200,9 @@ pub fn suggested_code(status: &Status) -> Option<Code> {
     let up = status.servers.iter().filter(|server| server.state == ServerState::Up);
     let domains = up.clone().map(|server| &server.domain).collect::<BTreeSet<_>>().len();
     let (now, usual) = (status.code?, Code::default_for(up.count(), domains).ok()?);
-    (usual != now && now.spares() == 0 && usual.m() >= now.m() && usual.k() * now.n() >= now.k() * usual.n())
-        .then_some(usual)
+    let is_no_worse = usual.losses() >= now.losses() && usual.k() * now.filled() >= now.k() * usual.filled();
+    let suggestion = if now.spares() > 0 { usual.with_spares_for(domains) } else { usual };
+    (is_no_worse && now.with_spares(0) != Ok(usual)).then_some(suggestion)
 }
 
 fn space(status: &Status) -> String {

@@ -4,6 +4,7 @@
 use std::time::Duration;
 
 use layout::Code;
+use protocol::cluster::WantSpareSeats;
 use protocol::meta::{ClusterId, Format, FormatError, FormatProgress, Formatted, Question, Verdict, Waiting};
 use protocol::wire;
 use tokio::time::{sleep, timeout};
@@ -23,13 +24,24 @@ impl MetaLink {
         &self,
         servers: u32,
         code: Option<Code>,
+        progress: impl FnMut(&Waiting),
+    ) -> Result<Formatted, MetaError> {
+        self.format_with(servers, code, WantSpareSeats::by_default(code), progress).await
+    }
+
+    /// The same, with or without spare seats.
+    pub async fn format_with(
+        &self,
+        servers: u32,
+        code: Option<Code>,
+        spare_seats: WantSpareSeats,
         mut progress: impl FnMut(&Waiting),
     ) -> Result<Formatted, MetaError> {
         let format = Format { cluster: ClusterId(self.shared.host.random()), servers, code };
         progress(&Waiting::MetadataNode);
         loop {
             let link = self.find_founder(format.cluster).await?;
-            while let Some(state) = self.poll_format(&link, format).await {
+            while let Some(state) = self.poll_format(&link, Question::Format(format, spare_seats)).await {
                 let Some(waiting) = state? else {
                     let voters = self.shared.directory.borrow().clone().map(|directory| directory.voters);
                     return Ok(Formatted { cluster: format.cluster, voters: voters.unwrap_or_default() });
@@ -41,8 +53,8 @@ impl MetaLink {
         }
     }
 
-    async fn poll_format(&self, link: &Link, format: Format) -> Option<FormatProgress> {
-        match timeout(PATIENCE, self.shared.ask(link, Question::Format(format))).await {
+    async fn poll_format(&self, link: &Link, question: Question) -> Option<FormatProgress> {
+        match timeout(PATIENCE, self.shared.ask(link, question)).await {
             Ok(Ok((Verdict::Leading | Verdict::Answered, reply))) => wire::decode(&reply).ok(),
             _ => None,
         }

@@ -4,6 +4,7 @@
 //! format that has begun is never left half done.
 
 use engine::{Table, Tables};
+use protocol::cluster::WantSpareSeats;
 use protocol::meta::Format;
 use serde::{Deserialize, Serialize};
 
@@ -18,9 +19,11 @@ pub(crate) struct Charter {
 
 #[derive(Serialize, Deserialize)]
 pub enum Command {
-    /// Ignored unless it is the first.
+    /// Like [`Self::BeginWith`], but it says nothing of spare seats. Only logs from before disk format 13 have it.
     Begin(Format),
     Finish,
+    /// Ignored unless it is the first.
+    BeginWith(Format, WantSpareSeats),
 }
 
 impl crate::Proposal for Command {
@@ -34,8 +37,12 @@ pub(crate) fn charter(tables: &Tables) -> Result<Option<Charter>, engine::Error>
 pub(crate) fn apply(tables: &mut Tables, command: Command) -> Result<(), engine::Error> {
     match (command, charter(tables)?) {
         (Command::Begin(format), None) => tables.put(CHARTER, &(), &Charter { format, finished: false }),
+        (Command::BeginWith(format, spare_seats), None) => {
+            apply(tables, Command::Begin(format))?;
+            crate::cluster::apply(tables, crate::cluster::Command::WantSpareSeats(spare_seats))?;
+        }
         (Command::Finish, Some(charter)) => tables.put(CHARTER, &(), &Charter { finished: true, ..charter }),
-        (Command::Begin(_), Some(_)) | (Command::Finish, None) => {}
+        (Command::Begin(_) | Command::BeginWith(..), Some(_)) | (Command::Finish, None) => {}
     }
     Ok(())
 }

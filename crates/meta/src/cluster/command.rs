@@ -6,7 +6,7 @@
 
 use engine::{Error, Tables};
 use layout::{Code, GroupId, Seat};
-use protocol::cluster::{DrainError, Register};
+use protocol::cluster::{DrainError, Register, WantSpareSeats};
 use protocol::history::{Era, Lineage};
 use protocol::position::RaiseFloor;
 use protocol::{At, Epoch, FileId, FormerMember, Generation, Group, Member, Seats, ServerId};
@@ -94,6 +94,12 @@ pub enum Command {
     WitnessCut(FileId, Generation),
     /// Notes which groups are [deserted](super::deserted) now.
     NoteDeserted,
+    /// See [`WantSpareSeats`].
+    WantSpareSeats(WantSpareSeats),
+    /// Gives new files this code, if it differs from theirs only by having more spare seats, and those are wanted.
+    AddSpareSeats(Code),
+    /// Notes that these groups are [short of members](super::short_groups).
+    NoteShort(std::collections::BTreeSet<GroupId>),
 }
 
 /// A group's code, and its members by seat.
@@ -149,6 +155,9 @@ pub fn apply(tables: &mut Tables, command: Command) -> Result<Option<DrainError>
         Command::GiveUpUnreported => super::rollback::restore::give_up_unreported(tables)?,
         Command::AcceptLosses => super::suspicion::accept(tables)?,
         Command::NoteDeserted => super::deserted::note(tables)?,
+        Command::WantSpareSeats(wish) => tables.put(tables::WANTS_SPARE_SEATS, &(), &wish.0),
+        Command::AddSpareSeats(code) => add_spare_seats(tables, code)?,
+        Command::NoteShort(groups) => tables.put(tables::SHORT_GROUPS, &(), &groups),
         Command::Salvage(request) => super::salvage::begin(tables, request)?,
         Command::RaiseFloors(raises) => {
             return raises.into_iter().try_for_each(|it| positions::raise_floor(tables, it)).map(|()| None);
@@ -192,6 +201,15 @@ pub fn apply(tables: &mut Tables, command: Command) -> Result<Option<DrainError>
     }
     tables::touch(tables)?;
     Ok(None)
+}
+
+fn add_spare_seats(tables: &mut Tables, code: Code) -> Result<(), Error> {
+    let is_possible = tables::wants_spare_seats(tables)? && tables::group_ids(tables)?.contains_key(&code);
+    let lacks_them = |it: &Charter| it.code.with_spares(code.spares()) == Ok(code) && it.code.n() < code.n();
+    if let Some(charter) = tables.get(CHARTER, &())?.filter(|it| is_possible && lacks_them(it)) {
+        tables.put(CHARTER, &(), &Charter { code, ..charter });
+    }
+    Ok(())
 }
 
 fn register(tables: &mut Tables, request: Register, settlers: &[(GroupId, Seat)]) -> Result<(), Error> {

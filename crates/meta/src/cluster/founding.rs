@@ -64,10 +64,26 @@ pub fn command(survey: &ClusterSnapshot, code: Option<Code>) -> Result<Command, 
     let code = code
         .map_or_else(|| Code::default_for(survey.serving().count(), domains), Ok)
         .map_err(|error| error.to_string())?;
+    let code = code.max(if survey.roster.wants_spare_seats { code.with_spares_for(domains) } else { code });
     let (Tuning { unit, chunk, .. }, first_code) = (survey.tuning.clone(), code.for_first_chunk());
     let charter = Charter { code, first_code, unit, chunk, groups: 0, newest: GroupId(0) };
     let groups = missing_groups(survey, &charter, &charter.codes()).map_err(|error| error.to_string())?;
     Ok(Command::Found { code, first_code, unit, chunk, groups })
+}
+
+/// The next step toward more spare seats for new files, if they are wanted and the cluster has grown enough.
+///
+/// Each number of spare seats is another code, with groups of its own. So the number rises only when it can double, or reach the
+/// most that the code allows: a cluster that grows by one server at a time has four such codes in all, and not eight.
+pub fn more_spare_seats(survey: &ClusterSnapshot) -> Option<Command> {
+    let now = survey.roster.charter.filter(|_| survey.roster.wants_spare_seats)?.code;
+    let lasting = survey.serving().filter(|server| !survey.is_stand_in(server.id));
+    let code = now.with_spares_for(BTreeSet::from_iter(lasting.map(|server| &server.domain)).len());
+    let is_due = code.spares() >= 2 * now.spares() || code == now.with_spares_for(usize::MAX);
+    if code.spares() <= now.spares() || !is_due {
+        return None;
+    }
+    Some(growth(survey, &[code]).ok()?.unwrap_or(Command::AddSpareSeats(code)))
 }
 
 /// The command that gives each of these codes as many groups as there are servers, unless they have that many.
@@ -110,11 +126,8 @@ fn missing_groups(
     let domains = takers.map(|site| &site.domain).collect::<BTreeSet<_>>().len();
     for &code in codes.iter().filter(|&&code| shortfall(survey, code) > 0) {
         layouts::check_code(charter, code).map_err(|error| CodeError::Impossible(error.to_string()))?;
-        let lists = placement::grow(&sites, &survey.seatings(code), shortfall(survey, code), code.n());
-        let mut lists = lists.ok_or(CodeError::TooFewDomains { code, domains })?;
-        // Each server gets its share of the seats that records fill first, and then of the cores among those.
-        placement::spread_first_seats(&mut lists, code.n(), code.filled());
-        placement::spread_first_seats(&mut lists, code.filled(), code.core().filled());
+        let lists = placement::grow(code, &sites, &survey.seatings(code), shortfall(survey, code));
+        let lists = lists.ok_or(CodeError::TooFewDomains { code, domains })?;
         groups.extend(lists.into_iter().map(|members| (code, members)));
     }
     Ok(groups)

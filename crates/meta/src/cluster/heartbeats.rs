@@ -230,11 +230,13 @@ impl Service {
             );
             if let Some(roll_call) = reply {
                 let free = self.reconciler.lock().dispensable(report.server, &report.former_seats);
+                let absences = self.reconciler.lock().absences_in(report.seats.iter().map(|it| it.at.group));
                 let paused_rebuilds = self.reconciler.lock().paused_rebuilds.clone();
                 return Ok(Some(HeartbeatReply {
                     groups,
                     free,
                     paused_rebuilds,
+                    absences,
                     dissolved: self.leader.peek(super::code_removal::dissolved)?,
                     roll_call,
                     server_list,

@@ -66,7 +66,9 @@ fn choose_without(
     if let (None, Some(first_code)) = (wish.code, charter.first_code)
         && let Some(narrow) = by_code.get(&first_code).filter(|narrow| !deserted.contains(&narrow[0]))
     {
-        layout = layout.with_first_group(narrow[(seed % narrow.len() as u64) as usize], first_code);
+        let (usual, short) = ((seed % narrow.len() as u64) as usize, tables::short_groups(tables)?);
+        let fit = narrow.iter().cycle().skip(usual).take(narrow.len()).find(|id| !short.contains(id));
+        layout = layout.with_first_group(*fit.unwrap_or(&narrow[usual]), first_code);
     }
     Ok(match layout.check() {
         Ok(()) if layout.unit < USER_UNIT_MIN.min(charter.unit) => Err(BadLayout::UnitTooSmall),

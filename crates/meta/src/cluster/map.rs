@@ -28,6 +28,9 @@ pub struct ClusterMap {
     pub lost_seats: super::returns::LostSeats,
     /// The groups that new files are kept out of.
     pub noted_deserted: BTreeSet<GroupId>,
+    /// Those that new files' first chunks are kept out of.
+    pub noted_short: BTreeSet<GroupId>,
+    pub wants_spare_seats: bool,
     /// In order of id.
     pub groups: Vec<Group>,
     /// The indexes in `groups` of those that have each code.
@@ -52,6 +55,8 @@ impl ClusterMap {
             planned_stops: super::maintenance::load(tables)?,
             lost_seats: super::returns::load(tables)?,
             noted_deserted: super::deserted::noted(tables)?,
+            noted_short: tables::short_groups(tables)?,
+            wants_spare_seats: tables::wants_spare_seats(tables)?,
             groups: tables::all_groups(tables)?,
             ..Self::default()
         };

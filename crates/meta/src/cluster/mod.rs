@@ -22,6 +22,7 @@ mod deserted;
 mod epochs;
 mod founding;
 mod freezes;
+mod graces;
 mod health;
 mod heartbeats;
 mod layouts;
@@ -41,6 +42,7 @@ mod salvage;
 mod service;
 mod serving;
 mod settlements;
+mod short_groups;
 mod shortage;
 mod sites;
 mod snapshot;
@@ -79,11 +81,16 @@ pub use truncate::cuts::{
     generation, replaces_last_cut, shared_cut, truncate, under_way as truncate_under_way,
 };
 
+/// A large server can take ten minutes to reboot.
+const LONG_GRACES: u32 = 15;
+
 /// Settings that take effect while this node leads.
 #[derive(Clone, Debug)]
 pub struct Tuning {
     /// How long a server may be silent before others take its seats.
     pub grace: Duration,
+    /// The same where spare seats make up for it meanwhile, if not [`LONG_GRACES`] times as long.
+    pub long_grace: Option<Duration>,
     /// The stripe unit of a file that asks for no other. Fixed when the cluster is formatted.
     pub unit: u32,
     /// The size of a chunk, if not the usual; rounded down to whole rows of units. Fixed likewise.
@@ -94,7 +101,13 @@ pub struct Tuning {
 
 impl Default for Tuning {
     fn default() -> Self {
-        Self { grace: Duration::from_secs(60), unit: layout::DEFAULT_UNIT, chunk: None, trusts_clock: false }
+        Self {
+            grace: Duration::from_secs(60),
+            long_grace: None,
+            unit: layout::DEFAULT_UNIT,
+            chunk: None,
+            trusts_clock: false,
+        }
     }
 }
 
@@ -102,6 +115,11 @@ impl Tuning {
     /// How long a server may be silent and still count as up.
     fn patience(&self) -> Duration {
         (self.grace / 2).clamp(heartbeats::HOLD * 2, heartbeats::HOLD * 5)
+    }
+
+    /// The grace, where spare seats make it cheap to wait for a server.
+    fn long_grace(&self) -> Duration {
+        self.long_grace.unwrap_or(self.grace.saturating_mul(LONG_GRACES)).max(self.grace)
     }
 
     /// The grace, where waiting for a server costs more than rebuilding it.

@@ -17,14 +17,16 @@ use std::time::Duration;
 
 use layout::{Code, GroupId, Seat};
 use protocol::cluster::SeatReport;
+use protocol::placing::Absence;
 use protocol::quorum::{MemberState, Tally, fence_quorum, has_core_majority, is_quorum, lifts_fence};
 use protocol::{At, Group, Member, Seats, ServerId};
 use tokio::time::Instant;
 
 use super::command::{Command, GroupChange};
+use super::graces::Grace;
 use super::placement::{self, Appetite, Move, Site};
 use super::tables::{AdminState, STAND_INS_MAX, Server};
-use super::{deserted, founding, returns};
+use super::{deserted, founding, returns, short_groups};
 use crate::cluster::rollback::restore;
 use crate::cluster::snapshot::ClusterSnapshot;
 
@@ -41,6 +43,7 @@ pub struct Reconciler {
     planned_returns: Vec<Move>,
     /// See [`returns::needless_rebuilds`].
     pub paused_rebuilds: BTreeSet<(GroupId, Seat)>,
+    absences: BTreeMap<GroupId, Absence>,
     /// When a reader last said that it was blocked in each group.
     blocked: BTreeMap<GroupId, Instant>,
     /// When each server last had [more seats than it can hold](returns::overflows).
@@ -63,6 +66,11 @@ impl Reconciler {
         self.blocked.insert(group, now);
     }
 
+    /// The absent members of these groups.
+    pub fn absences_in(&self, groups: impl Iterator<Item = GroupId>) -> BTreeMap<GroupId, Absence> {
+        groups.filter_map(|group| Some((group, *self.absences.get(&group)?))).collect()
+    }
+
     /// Those of a server's left-over shards that it may free, unless their groups still name it.
     pub fn dispensable(&self, server: ServerId, shards: &[At]) -> Vec<At> {
         let is_dispensable =
@@ -79,10 +87,13 @@ impl Reconciler {
         let mut amendments = BTreeMap::new();
         let mut commands = Vec::from_iter(restore::confirmations(survey));
         commands.extend(deserted::update(&survey.roster));
+        commands.extend(short_groups::update(survey));
 
         if survey.serving().all(|server| survey.is_steady(server.id, ARRIVAL_PAUSE)) {
             let codes = survey.roster.charter.map(|charter| charter.codes()).unwrap_or_default();
-            match founding::growth(survey, &codes).ok().flatten() {
+            match founding::more_spare_seats(survey)
+                .or_else(|| founding::growth(survey, &codes).ok().flatten())
+            {
                 Some(growth) => commands.push(growth),
                 None => amendments.extend(self.moves(survey)),
             }
@@ -92,6 +103,7 @@ impl Reconciler {
         );
         let returning = returns::pending(survey);
         self.paused_rebuilds = returns::needless_rebuilds(survey, &returning);
+        self.absences = survey.absences(|group| can_replace(survey, group, survey.tuning.short_grace()));
         let ways_back = returning.iter().chain(overflows.iter().map(|(_, step)| step));
         let steady = ways_back.filter(|step| survey.is_steady(step.to, ARRIVAL_PAUSE));
         amendments
@@ -149,7 +161,7 @@ impl Reconciler {
                         seatings[index].members[step.seat.index()] = step.to;
                     }
                 }
-                let of_code = placement::rebalance(&sites, &seatings);
+                let of_code = placement::rebalance(code, &sites, &seatings);
                 moves.extend(of_code.into_iter().map(|step| Move { group: indexes[step.group], ..step }));
             }
             (self.plan, self.planned_returns) = ((revision, sites, moves), returning);
@@ -239,11 +251,8 @@ impl Reconciler {
     /// The seats of a group whose members are given up on, if it is safe to replace them.
     fn lost_seats(&self, survey: &ClusterSnapshot, group: &Group) -> Seats {
         let server = |seat| group.member(seat).server;
-        let lagging =
-            group.code.seats().filter(|&seat| survey.standing(group, seat) != Some(MemberState::CaughtUp));
-        // With m members lacking, writes wait. With spare seats they may not, but earlier records can bear no further loss.
-        let urgent = lagging.count() >= group.code.losses().max(2) || self.blocked.contains_key(&group.id);
-        let grace = if urgent { survey.tuning.short_grace() } else { survey.tuning.grace };
+        let is_blocked = self.blocked.contains_key(&group.id);
+        let grace = |seat| if is_blocked { Grace::Short } else { survey.grace_of(group, seat) };
 
         // After an outage, members return one by one. The last ones deserve some grace from then on.
         let steady = can_replace(survey, group, survey.tuning.short_grace());
@@ -256,9 +265,7 @@ impl Reconciler {
             // mounted yet. If the others cannot catch up without it, a successor would only be one more to wait for.
             let is_displaced = survey.is_displaced(server(seat)) && has_witnesses(survey, group);
             let is_planned = survey.maintenance_left(server(seat)).is_some();
-            let is_late = steady
-                && survey.is_overdue(server(seat), grace)
-                && (urgent || !survey.is_starting(server(seat)));
+            let is_late = steady && !survey.is_up(server(seat)) && survey.is_late(group, seat, grace(seat));
             possible && (is_out || is_displaced) || !is_planned && (possible && flaps || is_late)
         };
         group.code.seats().filter(is_lost).collect()
@@ -380,7 +387,7 @@ fn successors_in_code(survey: &ClusterSnapshot, code: Code, vacancies: &[(usize,
             Heir::None => open.push((index, seat)),
         }
     }
-    inherited.extend(placement::replace(&sites, &seatings, &open));
+    inherited.extend(placement::replace(code, &sites, &seatings, &open));
     inherited.into_iter().map(|step| Move { group: indexes[step.group], ..step }).collect()
 }
 

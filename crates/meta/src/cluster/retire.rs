@@ -328,7 +328,7 @@ fn check_successors_room(survey: &ClusterSnapshot, leaver: ServerId) -> Result<(
     let (mut gains, mut needed) = (BTreeMap::<ServerId, i128>::new(), 0_u64);
     for (&code, indexes) in roster.by_code.iter().filter(|_| roster.is_seated(leaver)) {
         let mut seatings = survey.seatings(code);
-        for Move { group, seat, to } in placement::rebalance(&sites, &seatings) {
+        for Move { group, seat, to } in placement::rebalance(code, &sites, &seatings) {
             let bytes = survey.seat_bytes(&roster.groups[indexes[group]]);
             let from = std::mem::replace(&mut seatings[group].members[seat.index()], to);
             *gains.entry(from).or_default() -= i128::from(bytes);

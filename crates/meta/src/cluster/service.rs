@@ -161,6 +161,9 @@ impl Service {
             Request::AddCode(request) => encode(&self.add_codes(&[request.0]).await?),
             Request::RemoveCode(request) => encode(&self.remove_code(id, request.0).await?),
             Request::SetCode(request) => encode(&self.set_code(id, request).await?),
+            Request::WantSpareSeats(wish) => {
+                encode(&self.propose(Some(id), Command::WantSpareSeats(wish)).await?)
+            }
             Request::AcceptLosses(_) => {
                 let suspect = self.roster()?.groups.iter().filter(|it| it.suspicion.is_some()).count();
                 self.propose(Some(id), Command::AcceptLosses).await?;
@@ -259,7 +262,7 @@ impl Service {
             let missed =
                 survey.roster.servers.keys().copied().filter(is_missed).filter(|_| self.hears_servers());
             let seconds =
-                missed.map(|id| (id, survey.silence(id).min(self.tuning.grace).as_secs())).collect();
+                missed.map(|id| (id, survey.silence(id).min(survey.longest_grace(id)).as_secs())).collect();
             self.silences.commit(|| seconds).await?;
         }
     }

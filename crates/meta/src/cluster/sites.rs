@@ -53,6 +53,7 @@ impl ClusterSnapshot {
                 .map(|former| former.server)
                 .chain(self.barred_stand_ins(group))
                 .collect(),
+            barred: Vec::new(),
             newest: self.roster.charter.is_some_and(|charter| group.id >= charter.newest),
         };
         self.roster.groups.iter().filter(|group| group.code == code).map(seating).collect()

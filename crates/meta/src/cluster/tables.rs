@@ -46,6 +46,10 @@ pub const ACCEPTED: Table<u32, protocol::Epoch> = Table::new(75);
 pub const SETTLED: Table<(u32, u64), protocol::Epoch> = Table::new(200);
 /// By file: its cuts that have no [witness](super::truncate::witnesses), if it has any.
 pub const UNWITNESSED: Table<u64, Unwitnessed> = Table::new(223);
+/// See [`wants_spare_seats`].
+pub const WANTS_SPARE_SEATS: Table<(), bool> = Table::new(38);
+/// The groups that are [short of members](super::short_groups).
+pub const SHORT_GROUPS: Table<(), BTreeSet<GroupId>> = Table::new(39);
 
 /// What new files are given.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -141,6 +145,15 @@ pub fn group_ids(tables: &Tables) -> Result<BTreeMap<Code, Vec<GroupId>>, Error>
     by_code.values_mut().for_each(|ids| ids.retain(|id| !dissolved.contains(id)));
     by_code.retain(|_, ids| !ids.is_empty());
     Ok(by_code)
+}
+
+/// See [`protocol::cluster::WantSpareSeats`].
+pub fn wants_spare_seats(tables: &Tables) -> Result<bool, Error> {
+    Ok(tables.get(WANTS_SPARE_SEATS, &())?.unwrap_or(protocol::placing::SPARE_SEATS_BY_DEFAULT))
+}
+
+pub fn short_groups(tables: &Tables) -> Result<BTreeSet<GroupId>, Error> {
+    Ok(tables.get(SHORT_GROUPS, &())?.unwrap_or_default())
 }
 
 /// The greatest m of any group's code.

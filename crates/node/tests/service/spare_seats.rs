@@ -34,7 +34,11 @@ impl Scene {
 
     async fn with_code(site: &mut Site, code: &str) -> Self {
         // No seat changes hands, so only spare seats can make up for a server.
-        site.grace = seconds(3600);
+        Self::with_grace(site, code, 3600).await
+    }
+
+    async fn with_grace(site: &mut Site, code: &str, grace: u64) -> Self {
+        site.grace = seconds(grace);
         site.start(&format!("m0 {}", Vec::from_iter((0..15).map(|nth| format!("s{nth}"))).join(" "))).await;
         let link = site.link("m0");
         link.format(15, Some(code.parse::<Code>().unwrap()), |_| {}).await.unwrap();
@@ -68,13 +72,15 @@ impl Scene {
         longest
     }
 
+    async fn group_now(&self) -> Group {
+        let groups = self.client.meta().call(protocol::cluster::FetchGroups(vec![self.group.id])).await;
+        groups.unwrap().remove(0)
+    }
+
     /// The file's records, each with the seats that hold it, as far as their servers answer.
     async fn holders(&self) -> Vec<(Header, Seats)> {
         let (file, servers) = (self.client.open_path("file").await.unwrap().id(), self.client.servers());
-        let Stripes::File { groups, .. } = self.client.get_stripes(file).await.unwrap() else {
-            panic!("it is a file");
-        };
-        let group = groups.into_iter().find(|it| it.id == self.group.id).unwrap();
+        let group = self.group_now().await;
         let lookup = Lookup {
             at: group.at(),
             file,
@@ -173,6 +179,11 @@ fn four_dead_servers_cost_a_record_no_fragment_and_are_owed_none_when_they_retur
         scene.check().await;
         assert_eq!(scene.traffic().await.healed, 0);
         assert!(scene.holders().await.iter().all(|(_, seats)| seats.len() == FILLED));
+        assert_eq!(
+            site.world.count_rare(Cue::ExcusedByCounting),
+            0,
+            "a returning server polls for no record"
+        );
     });
 }
 
@@ -390,5 +401,80 @@ fn a_compaction_ends_on_the_first_seats_alone() {
         );
         scene.read_back(site, 600_000).await;
         scene.check().await;
+    });
+}
+
+#[test]
+fn free_seats_share_the_healing_for_a_holder_that_is_down_and_it_keeps_its_seat() {
+    scenario(async |site| {
+        let scene = Scene::with_grace(site, CODE, 20).await;
+        site.start("s15").await;
+        sleep(seconds(60)).await;
+        scene.write(RECORD / 2, 32).await;
+        let (dead, before) = (scene.mortal[0], scene.group_now().await);
+        let name = before.members[dead].address.trim_end_matches(":1");
+        site.world.node(name).kill();
+        sleep(seconds(120)).await;
+
+        let holders = Vec::from_iter(scene.holders().await.into_iter().map(|(_, seats)| seats));
+        assert_eq!(Vec::from_iter(holders.iter().map(|seats| seats.len())), [FILLED; 32]);
+        assert!(holders.iter().fold(Seats::default(), |all, &it| all | it).len() > FILLED + 1);
+        assert_eq!(site.world.count_rare(Cue::CalledUpForAnAbsentHolder), 32);
+        assert_eq!(scene.group_now().await, before);
+
+        let healed = site.world.count_rare(Cue::HealedAFragment);
+        site.start(name).await;
+        scene.check().await;
+        assert_eq!(scene.group_now().await.members[dead].since, before.members[dead].since);
+        assert_eq!(site.world.count_rare(Cue::HealedAFragment), healed);
+        scene.read_back(site, RECORD * 16).await;
+    });
+}
+
+#[test]
+fn before_the_grace_only_the_records_that_can_bear_no_further_loss_are_healed() {
+    scenario(async |site| {
+        let scene = Scene::set(site).await;
+        let dead = &scene.mortal[..3];
+        assert!(dead.iter().all(|&seat| seat < FILLED));
+        scene.write(RECORD, RECORDS).await;
+        site.power_off(&scene.names(&dead[..2]));
+        sleep(seconds(60)).await;
+        assert_eq!(site.world.count_rare(Cue::HealedAFragment), 0);
+        site.power_off(&scene.names(&dead[2..]));
+        sleep(seconds(60)).await;
+        assert_eq!(
+            Vec::from_iter(scene.holders().await.iter().map(|(_, seats)| seats.len())),
+            [FILLED; RECORDS]
+        );
+    });
+}
+
+#[test]
+fn a_cluster_gains_spare_seats_for_new_files_and_old_ones_stay_readable() {
+    scenario(async |site| {
+        let scene = Scene::with_code(site, "8+3").await;
+        scene.write(RECORD, RECORDS).await;
+        scene.client.meta().call(protocol::cluster::WantSpareSeats(true)).await.unwrap();
+        while scene.client.meta().call(GetStatus).await.unwrap().code == "8+3".parse().ok() {
+            sleep(seconds(1)).await;
+        }
+        let new = scene.client.create_path("new", Default::default()).await.unwrap();
+        let Stripes::File { layout, .. } = scene.client.get_stripes(new.id()).await.unwrap() else {
+            panic!("it is a file");
+        };
+        assert_eq!(layout.code.to_string(), "8+3+3");
+        scene.read_back(site, RECORD * RECORDS).await;
+        scene.check().await;
+    });
+}
+
+#[test]
+fn format_gives_as_many_spare_seats_as_the_domains_allow_if_it_is_asked_to() {
+    scenario(async |site| {
+        site.start(&format!("m0 {}", Vec::from_iter((0..13).map(|nth| format!("s{nth}"))).join(" "))).await;
+        let link = site.link("m0");
+        link.format_with(13, None, protocol::cluster::WantSpareSeats(true), |_| {}).await.unwrap();
+        assert_eq!(link.call(GetStatus).await.unwrap().groups_by_code, [("8+2+2".parse().unwrap(), 13)]);
     });
 }

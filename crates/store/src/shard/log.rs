@@ -12,8 +12,8 @@ use protocol::store::{Cursor, LogEntry, RecordCursor};
 use protocol::{Epoch, FileEvent, FileId, Header, Seat, Seats, Version};
 
 use crate::shard::schema::{
-    CURSORS, HealQueue, LEDGERS, LOG, Logged, MissingReason, News, RECORDS, RecordKey, STAGED, UNMARKED,
-    WANTED, log_key,
+    CURSORS, HealQueue, LEDGERS, LOG, Logged, MarkedRecord, MissingReason, News, RECORDS, RecordKey, STAGED,
+    UNMARKED, WANTED, log_key,
 };
 use crate::shard::{Entry, Result, Shard, ShardId, is_buried, ledger};
 
@@ -80,13 +80,13 @@ impl Shard<'_, '_> {
     /// Acts on an entry of a peer's log. `holders` are known to have its record.
     pub(crate) fn hear(&mut self, news: &LogEntry, holders: Seats, blank: bool) -> Result<()> {
         let (LogEntry::Marked(Header { file, .. })
-        | LogEntry::Placed(Header { file, .. })
+        | LogEntry::Placed(Header { file, .. }, _)
         | LogEntry::Unmarked(Header { file, .. }, _)
         | LogEntry::FileEvent(file, _)) = news;
         match news {
             _ if self.is_buried(*file)? => Ok(()),
             LogEntry::Marked(header) => self.mark(header, holders),
-            LogEntry::Placed(header) => self.mark_placed(header),
+            LogEntry::Placed(header, holders) => self.hear_of_placing(header, *holders),
             LogEntry::Unmarked(header, _) => self.inherit(header, blank),
             LogEntry::FileEvent(file, fact) => self.note(*file, *fact),
         }
@@ -104,10 +104,10 @@ impl Shard<'_, '_> {
             self.tables.range(LOG, (Bound::Excluded(log_key(self.shard_id, after)), Bound::Included(end)));
         let (mut page, mut next, mut common) = (Vec::new(), after, None);
         for row in rows.by_ref().take(self.tuning.page_limit) {
-            let ((_, epoch, count), Logged { news, holders }) = row?;
+            let ((_, epoch, count), Logged { news, holders: logged }) = row?;
             next = Cursor { epoch: Epoch(epoch), count };
             let holders =
-                if holder.is_some() && next.epoch == self.epoch { holders } else { Seats::default() };
+                if holder.is_some() && next.epoch == self.epoch { logged } else { Seats::default() };
             if !holder.is_some_and(|seat| holders.contains(seat)) {
                 let news = self.expand(news, next)?;
                 if holder.is_some_and(|seat| !news.concerns(seat)) {
@@ -115,8 +115,11 @@ impl Shard<'_, '_> {
                 }
                 match news {
                     _ if self.leaves_to_another(&news, holders) => {}
-                    LogEntry::Marked(header) if header.is_placed_on(holders) => {
-                        page.push(LogEntry::Placed(header))
+                    // An echo is logged as held by every seat, which says only that nobody is to be told.
+                    LogEntry::Marked(header)
+                        if header.is_placed_on(logged) && logged != Seats::all(header.stripe.code) =>
+                    {
+                        page.push(LogEntry::Placed(header, logged))
                     }
                     LogEntry::Marked(_) => {
                         common = Some(common.unwrap_or(holders) & holders);
@@ -130,20 +133,25 @@ impl Shard<'_, '_> {
         Ok((page, if last { self.head()? } else { next }, last, common.unwrap_or_default()))
     }
 
-    /// Whether it is the mark of a placed record, of which another holder tells the seats that lack it.
+    /// Whether it is the mark of a placed record, of which another holder tells the seats that lack it. That holder may have lost
+    /// its log since an earlier epoch.
     fn leaves_to_another(&self, news: &LogEntry, holders: Seats) -> bool {
-        matches!(news, LogEntry::Marked(header) if header.is_announced_for(self.shard_id.seat, holders))
+        matches!(news, LogEntry::Marked(header) if header.epoch == self.epoch && header.is_announced_for(self.shard_id.seat, holders))
     }
 
     fn expand(&self, news: News, logged: Cursor) -> Result<LogEntry> {
-        let mark = match news {
-            News::Mark(mark) => mark,
-            News::Other(entry) => return Ok(entry),
-        };
+        match news {
+            News::Mark(mark) => Ok(LogEntry::Marked(self.logged_entry(&mark, logged)?.header)),
+            News::Other(entry) => Ok(entry),
+        }
+    }
+
+    /// The record whose mark is at this place in the log.
+    pub(super) fn logged_entry(&self, mark: &MarkedRecord, logged: Cursor) -> Result<Entry> {
         for row in self.tables.range(RECORDS, mark.keys(self.shard_id)) {
             let (_, entry) = row?;
             if entry.logged == Some(logged) {
-                return Ok(LogEntry::Marked(entry.header));
+                return Ok(entry);
             }
         }
         Err(self.broken("every mark in the log has its record"))

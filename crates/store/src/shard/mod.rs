@@ -7,6 +7,7 @@ mod bars;
 mod claims;
 mod earlier;
 mod encoding;
+mod excuses;
 mod extents;
 mod facts;
 mod garbage;

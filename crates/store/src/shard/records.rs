@@ -338,14 +338,6 @@ impl Shard<'_, '_> {
         self.replace(Some(&known), Some(&entry)).map(|()| true)
     }
 
-    /// Stops wanting the fragment of a marked record, which other seats make up for. A damaged one is healed regardless, since
-    /// nothing else would free it.
-    pub(crate) fn excuse(&mut self, header: &Header) -> Result<bool> {
-        let wanted = self.entry(header)?.filter(|entry| entry.is_wanted() && entry.damaged.is_none());
-        let Some(known) = wanted else { return Ok(false) };
-        self.set_lack(&known, MissingReason::Excused).map(|()| true)
-    }
-
     /// Remembers an unmarked record that a peer reported during a join.
     pub(crate) fn inherit(&mut self, header: &Header, blank: bool) -> Result<()> {
         let known = self.entry(header)?;
@@ -375,20 +367,19 @@ impl Shard<'_, '_> {
 
     /// Notes that a record is complete, and reclaims what it finishes covering.
     pub(crate) fn mark(&mut self, header: &Header, holders: Seats) -> Result<()> {
-        self.mark_as(header, holders, false)
+        // In another epoch, a seat that acknowledged it may have another disk.
+        let holders = if header.epoch == self.epoch { holders } else { Seats::default() };
+        self.mark_as(header, self.entry(header)?, holders, false)
     }
 
-    /// The same for a record that is [placed](protocol::placing) on other seats. The holder that has said so tells the others too.
-    pub(super) fn mark_placed(&mut self, header: &Header) -> Result<()> {
-        self.mark_as(
-            header,
-            Seats::all(header.stripe.code),
-            header.is_counted() && header.epoch == self.epoch,
-        )
-    }
-
-    fn mark_as(&mut self, header: &Header, holders: Seats, is_excused: bool) -> Result<()> {
-        let known = self.entry(header)?;
+    /// The same, given the record's entry, and seats that hold it in this epoch. Those may [excuse](super::excuses) this member.
+    pub(super) fn mark_as(
+        &mut self,
+        header: &Header,
+        known: Option<Entry>,
+        holders: Seats,
+        is_excused: bool,
+    ) -> Result<()> {
         // A mark can outlive its file, whose records are freed only once.
         if known.as_ref().is_some_and(Entry::is_marked)
             || !header.stripe.code.has_seat(self.shard_id.seat)
@@ -420,8 +411,6 @@ impl Shard<'_, '_> {
             self.free_if_new(known.as_ref(), &entry);
             entry = Entry { fragment: None, damaged: None, lack: MissingReason::Excused, ..entry };
         }
-        // In another epoch, a seat that acknowledged it may have another disk.
-        let holders = if header.epoch == self.epoch { holders } else { Seats::default() };
         // This member may have reclaimed the record already. If it told its peers again, and they had reclaimed it too,
         // the record could go round the group for ever. Its holders tell whoever lacks it.
         let may_be_echo = around.is_partial && known.is_none();

@@ -59,7 +59,7 @@ impl Shard<'_, '_> {
     /// The same for an entry of a peer's log. A member that has no room for one is like one that cannot reach that peer.
     pub(crate) fn has_room_to_hear(&self, news: &LogEntry) -> Result<bool> {
         match news {
-            LogEntry::Marked(header) | LogEntry::Placed(header) | LogEntry::Unmarked(header, _) => {
+            LogEntry::Marked(header) | LogEntry::Placed(header, _) | LogEntry::Unmarked(header, _) => {
                 self.has_room_for(header, Growth::Owed)
             }
             LogEntry::FileEvent(file, fact @ (FileEvent::WriteBarrier(_) | FileEvent::Truncation(_))) => {

@@ -168,6 +168,11 @@ impl Member {
             {
                 Ok(())
             }
+            LogEntry::Placed(header, holders) => {
+                let kept =
+                    (*holders & self.group.unbroken_since(header.epoch)) - self.recount.absence.overdue;
+                shard.hear(&LogEntry::Placed(header.clone(), kept), kept, blank)
+            }
             _ => shard.hear(news, holders, blank),
         }
     }

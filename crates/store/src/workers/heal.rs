@@ -211,7 +211,7 @@ fn is_due(
         Duty::Wait => is_rescue,
         Duty::Excused => {
             tracing::debug!(rare = Cue::ExcusedByCounting.text(), group = %context.group.id, ?header);
-            context.step(|_, shard| shard.excuse(header)) == Ok(false)
+            context.step(|_, shard| shard.excuse(header, holders)) == Ok(false)
         }
     }
 }
@@ -269,7 +269,10 @@ async fn store(context: &ShardContext, rebuild: &Rebuild, fragment: Bytes) -> Op
         if rebuild.priority == Priority::Rescue {
             tracing::debug!(rare = Cue::RescuedARecord.text());
         }
-        if header.epoch == context.group.epoch && header.is_by_guest() {
+        // A free seat may heal for a holder that is down, which is no fault of the writer's.
+        let is_standing_in =
+            || context.step(|member, _| Ok(!member.recount.absence.down.is_empty())) == Ok(true);
+        if header.epoch == context.group.epoch && header.is_by_guest() && !is_standing_in() {
             server.shares.of(header.user).note_withheld(header.file);
         }
         let mut traffic = server.traffic.lock();

@@ -220,6 +220,9 @@ async fn obey(server: &Arc<Server>, mut orders: HeartbeatReply) -> Result<()> {
     orders.accepted.iter().for_each(|&at| server.seats.lock().accept_old_disks(at));
     orders.free.iter().try_for_each(|&at| server.free_shard(at))?;
     *server.paused_rebuilds.lock() = std::mem::take(&mut orders.paused_rebuilds);
+    for member in server.seats.lock().members_mut() {
+        member.note_absence(orders.absences.get(&member.group.id).copied().unwrap_or_default());
+    }
     // Tombstones that are passed over now come again with the next reply.
     if timeout(DISK_PATIENCE, server.engine.room()).await.is_err() {
         return Ok(());

@@ -13,6 +13,7 @@ mod intents;
 mod lingering_bars;
 mod make_room;
 mod reclaim;
+mod recount;
 mod scrub;
 mod settle;
 mod staged;
@@ -29,6 +30,7 @@ use protocol::{Group, Header, Seat};
 pub(crate) use bloat::BloatedChunks;
 pub(crate) use burials::Burials;
 pub(crate) use make_room::RoomMaker;
+pub(crate) use recount::Recount;
 pub(crate) use settle::Decisions;
 
 use crate::membership::{Member, Wakers};
@@ -73,11 +75,12 @@ fn is_sound(context: &ShardContext, header: &Header, fragment: &[u8]) -> bool {
 }
 
 /// The workers of one seat in one epoch.
-pub(crate) fn start_for_seat(context: &ShardContext) -> [Task; 5] {
+pub(crate) fn start_for_seat(context: &ShardContext) -> [Task; 6] {
     let host = &context.server.host;
     [
         host.spawn(anti_entropy::run(context.clone())),
         host.spawn(heal::run(context.clone())),
+        host.spawn(recount::run(context.clone())),
         host.spawn(decide::run(context.clone())),
         host.spawn(intents::run(context.clone())),
         host.spawn(staged::run(context.clone())),

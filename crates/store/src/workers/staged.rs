@@ -63,7 +63,7 @@ async fn free_leftovers(context: &ShardContext) -> Answer<()> {
     }
 }
 
-/// Frees the fragments of the records that this member holds or knows to be covered. Returns the other records.
+/// Frees the fragments of the records that this member holds, is excused from, or knows to be covered. Returns the other records.
 fn free_needless(context: &ShardContext, headers: Vec<Header>) -> Answer<Vec<Header>> {
     let first = context.server.host.random() as u32 as usize;
     context.step(|member, shard| {
@@ -71,7 +71,7 @@ fn free_needless(context: &ShardContext, headers: Vec<Header>) -> Answer<Vec<Hea
         let mut others = Vec::new();
         for (header, vote) in headers.into_iter().zip(votes) {
             match vote {
-                Vote::Covered | Vote::Knows { holding: Holding::Fragment, .. } => {
+                Vote::Covered | Vote::Knows { holding: Holding::Fragment | Holding::Excused, .. } => {
                     shard.free_staged(&header)?
                 }
                 _ => others.push(header),

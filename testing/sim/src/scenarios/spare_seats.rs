@@ -5,11 +5,11 @@
 use std::time::Duration;
 
 use futures::future::join_all;
-use protocol::Sabotage;
+use protocol::{Sabotage, Seat};
 use simhost::{Dice, Latency, Node, Tracing};
 use tokio::time::{sleep, timeout};
 
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, Role};
 use crate::faults::HOUR_MILLIS;
 use crate::scenario::stage;
 use crate::scenarios::props::{self, daemon, write_a_file};
@@ -32,6 +32,7 @@ pub(crate) fn spring(rule: Sabotage, seed: u64) -> Option<Report> {
         Sabotage::WitnessAsWithoutSpares => stage(seed, Tracing::Off, plan, a_holder_in_the_core_forgets),
         Sabotage::OfferAroundCore => stage(seed, Tracing::Off, plan, dead_offer_misses_a_narrow_write),
         Sabotage::ExcuseEarly => stage(seed, Tracing::Off, plan, lose_a_holder),
+        Sabotage::TrustRestartedHolder => stage(seed, Tracing::Off, plan, lose_the_seat_that_stood_in),
         _ => return None,
     })
 }
@@ -140,6 +141,27 @@ async fn lose_a_holder(cluster: &Cluster, workload: &Workload) -> Outcome {
     inspection::inspect_file(cluster, &worker.client, worker.open.as_ref().expect("it is open").id()).await
 }
 
+/// A free seat heals for a holder that is lost, whose successor is then excused. When the free seat is lost in turn, its peers' logs
+/// still name the first holders.
+async fn lose_the_seat_that_stood_in(cluster: &Cluster, workload: &Workload) -> Outcome {
+    let (worker, all) = write_a_file(cluster, workload).await;
+    let file = worker.open.as_ref().expect("it is open").id();
+    let is_excused = |seat| inspection::is_excused(cluster, &worker.client, file, seat);
+    cluster.scrap(&daemon(cluster, &all[6]));
+    sleep(SECOND * 60).await;
+    inspection::await_health(cluster).await?;
+    cluster.add(Role::Store);
+    for seat in 8..11 {
+        if !is_excused(Seat(seat)).await {
+            cluster.scrap(&daemon(cluster, &all[usize::from(seat)]));
+            break;
+        }
+    }
+    sleep(SECOND * 60).await;
+    inspection::await_health(cluster).await?;
+    inspection::inspect_file(cluster, &worker.client, file).await
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -158,6 +180,11 @@ mod tests {
     #[test]
     fn a_dead_writers_wide_offer_does_not_land_over_a_narrow_write() {
         passes_without_relays(2, plan, dead_offer_misses_a_narrow_write);
+    }
+
+    #[test]
+    fn a_record_is_healed_again_when_the_seat_that_stood_in_is_lost() {
+        passes(2, plan, lose_the_seat_that_stood_in);
     }
 
     #[test]

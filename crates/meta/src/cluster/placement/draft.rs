@@ -21,6 +21,7 @@ pub type Burden = (u64, usize);
 
 pub struct Draft<'a> {
     sites: &'a [Site],
+    by_id: BTreeMap<ServerId, usize>,
     domains: Vec<usize>,
     weights: Vec<u64>,
     /// See [`weights::roomy_fill`].
@@ -53,13 +54,11 @@ struct Step {
 
 impl<'a> Draft<'a> {
     pub fn new(sites: &'a [Site], groups: &[Seating]) -> Self {
-        let by_id: BTreeMap<_, _> = sites.iter().enumerate().map(|(index, site)| (site.id, index)).collect();
         let by_domain: BTreeMap<_, _> =
             sites.iter().enumerate().map(|(index, site)| (&site.domain, index)).collect();
-        let indexes =
-            |ids: &[ServerId]| ids.iter().filter_map(|id| by_id.get(id).copied()).collect::<Vec<_>>();
         let mut draft = Self {
             sites,
+            by_id: sites.iter().enumerate().map(|(index, site)| (site.id, index)).collect(),
             domains: sites.iter().map(|site| by_domain[&site.domain]).collect(),
             weights: weights::weights(sites),
             roomy_fill: u64::MAX,
@@ -67,13 +66,21 @@ impl<'a> Draft<'a> {
             shared: vec![vec![0; sites.len()]; sites.len()],
             groups: Vec::new(),
         };
-        for (group, seating) in groups.iter().enumerate() {
-            let (formers, newest) = (indexes(&seating.formers), seating.newest);
-            draft.groups.push(Bench { moves: formers.len(), formers, newest, ..Bench::default() });
-            indexes(&seating.members).into_iter().for_each(|site| draft.add_member(group, site));
-        }
+        groups.iter().for_each(|seating| draft.begin_group(seating));
+        draft.pin_first(0);
         draft.expect_seats(0);
         draft
+    }
+
+    /// Adds a group, whose present members are pinned.
+    pub fn begin_group(&mut self, seating: &Seating) {
+        let indexes =
+            |ids: &[ServerId]| Vec::from_iter(ids.iter().filter_map(|id| self.by_id.get(id).copied()));
+        let (members, formers) = (indexes(&seating.members), indexes(&seating.formers));
+        let (moves, pinned) = (formers.len(), (1 << members.len()) - 1);
+        let formers = formers.into_iter().chain(indexes(&seating.barred)).collect();
+        self.groups.push(Bench { members: Vec::new(), formers, pinned, newest: seating.newest, moves });
+        members.into_iter().for_each(|site| self.add_member(self.groups.len() - 1, site));
     }
 
     /// Judges the sites' room as if their data were spread over so many more seats.
@@ -183,6 +190,11 @@ impl<'a> Draft<'a> {
         seats.iter().for_each(|&(group, seat)| self.groups[group].pinned &= !(1 << seat.0));
     }
 
+    /// From now on only the first `count` seats of each group may not change hands.
+    pub fn pin_first(&mut self, count: usize) {
+        self.groups.iter_mut().for_each(|bench| bench.pinned = (1 << count) - 1);
+    }
+
     pub fn assign(&mut self, group: usize, seat: Seat, site: usize) {
         let leaver = std::mem::replace(&mut self.groups[group].members[usize::from(seat.0)], site);
         self.loads[leaver] -= 1;
@@ -195,16 +207,19 @@ impl<'a> Draft<'a> {
         }
     }
 
-    /// Makes a group of the sites that are furthest below their quotas, and least acquainted.
-    pub fn add_group(&mut self, width: usize, quotas: &[usize]) -> Option<()> {
-        let group = self.groups.len();
-        self.groups.push(Bench::default());
+    /// Fills a group up with the sites that are furthest below their quotas, and least acquainted.
+    pub fn fill_group(&mut self, group: usize, width: usize, quotas: &[usize]) -> Option<()> {
         let mut overlaps: Vec<_> =
             self.sites.iter().map(|site| (site.appetite == Appetite::Share).then_some(0)).collect();
-        for _ in 0..width {
-            let open = overlaps.iter().enumerate().filter_map(|(site, overlap)| Some((site, (*overlap)?)));
-            let (chosen, _) = open.min_by_key(|&(site, overlap)| (self.surplus(site, quotas), overlap))?;
-            self.add_member(group, chosen);
+        self.groups[group].formers.iter().for_each(|&site| overlaps[site] = None);
+        for seat in 0..width {
+            if seat == self.groups[group].members.len() {
+                let open =
+                    overlaps.iter().enumerate().filter_map(|(site, overlap)| Some((site, (*overlap)?)));
+                let (site, _) = open.min_by_key(|&(site, overlap)| (self.surplus(site, quotas), overlap))?;
+                self.add_member(group, site);
+            }
+            let chosen = self.groups[group].members[seat];
             for (site, overlap) in overlaps.iter_mut().enumerate() {
                 let apart = self.domains[site] != self.domains[chosen];
                 *overlap = overlap.filter(|_| apart).map(|sum| sum + usize::from(self.shared[chosen][site]));

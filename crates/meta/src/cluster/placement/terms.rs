@@ -35,6 +35,8 @@ pub struct Seating {
     pub members: Vec<ServerId>,
     /// Servers that cannot take a seat of the group, above all those that are still sources for it.
     pub formers: Vec<ServerId>,
+    /// More that cannot, though no move is under way for their sake.
+    pub barred: Vec<ServerId>,
     /// When the cluster last grew, this group was made for its new size. Others move first.
     pub newest: bool,
 }

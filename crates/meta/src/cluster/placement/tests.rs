@@ -2,7 +2,17 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use proptest::prelude::*;
 
+use super::uniform::replace;
 use super::*;
+
+/// A dense code's width does not matter once its groups exist.
+fn rebalance(sites: &[Site], groups: &[Seating]) -> Vec<Move> {
+    super::rebalance(Code::COPIES, sites, groups)
+}
+
+fn grow(sites: &[Site], groups: &[Seating], count: usize, width: usize) -> Option<Vec<Vec<ServerId>>> {
+    uniform::grow(sites, groups, &vec![Seating::default(); count], width, 0)
+}
 
 const TIB: u64 = 1 << 40;
 
@@ -38,6 +48,7 @@ impl Cluster {
         self.groups.extend(born.into_iter().map(|members| Seating {
             members,
             formers: vec![],
+            barred: vec![],
             newest: true,
         }));
         self.check_domains();
@@ -303,7 +314,7 @@ fn servers_share_the_seats_of_the_cores_even_after_losses() {
             cluster.sites.iter().map(seats).max().unwrap()
         };
         let mut lists = Vec::from_iter(cluster.groups.iter().map(|group| group.members.clone()));
-        spread_first_seats(&mut lists, 20, 9);
+        spread_cores(&mut lists, 20, 9);
         cluster.groups.iter_mut().zip(lists).for_each(|(group, list)| group.members = list);
         assert!(most(&cluster) <= 10, "{} seats of {servers} groups", most(&cluster));
         (0..(servers - 20).min(4)).for_each(|site| drop(cluster.lose(site)));

@@ -234,7 +234,10 @@ fn stranded(survey: &ClusterSnapshot) -> Option<String> {
 fn unhealable(survey: &ClusterSnapshot) -> Option<String> {
     let is_short = |group: &&Group| {
         let lacks_some = |&seat: &_| survey.report(group, seat).is_some_and(|report| report.wanted > 0);
-        group.code.seats().filter(lacks_some).count() > group.code.losses()
+        // While a member is down, all the free seats heal in its place, each its own share of the records.
+        let is_whole = group.members.iter().all(|member| survey.is_up(member.server));
+        group.code.seats().filter(lacks_some).count()
+            > if is_whole { group.code.losses() } else { group.code.m() }
     };
     let (count, all) = (survey.roster.groups.iter().filter(is_short).count(), survey.roster.groups.len());
     (count > 0).then(|| {
@@ -295,7 +298,7 @@ fn forced_out(server: &ServerStatus, survey: &ClusterSnapshot) -> Option<String>
 }
 
 fn down(server: &ServerStatus, survey: &ClusterSnapshot, is_cramped: bool) -> Option<String> {
-    let (silence, grace) = (survey.silence(server.id), survey.tuning.grace);
+    let (silence, grace) = (survey.silence(server.id), survey.longest_grace(server.id));
     if server.removed {
         return removed(server, survey);
     }
@@ -305,6 +308,9 @@ fn down(server: &ServerStatus, survey: &ClusterSnapshot, is_cramped: bool) -> Op
         _ if server.starting => "it is starting, and is waited for".to_owned(),
         _ if is_cramped => {
             "there is no room to rebuild its share; start it, delete files or add servers".to_owned()
+        }
+        Some(left) if !survey.is_displaced(server.id) && is_replaceable() && grace > survey.tuning.grace => {
+            format!("spare seats make up for it, and it will be replaced within {} s", left.as_secs() + 1)
         }
         Some(left) if !survey.is_displaced(server.id) && is_replaceable() => {
             format!("it will be replaced within {} s", left.as_secs() + 1)

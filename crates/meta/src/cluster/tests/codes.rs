@@ -88,3 +88,57 @@ async fn the_grace_is_cut_short_only_once_writes_must_wait() {
     cluster.pass(15);
     assert!(cluster.seats(1) < 29);
 }
+
+#[tokio::test]
+async fn a_cluster_that_wants_spare_seats_gains_them_in_a_few_steps_as_it_grows() {
+    let mut cluster = Cluster::with_code(21, code("16+4")).await;
+    cluster.start(21);
+    cluster.pass(30);
+    assert_eq!(cluster.layout(0, None).unwrap().code, code("16+4"));
+
+    cluster.apply(Command::WantSpareSeats(protocol::cluster::WantSpareSeats(true)));
+    let mut codes = Vec::new();
+    for server in 22..31 {
+        cluster.pass(30);
+        codes.push(cluster.layout(0, None).unwrap().code.spares());
+        cluster.start(server);
+    }
+    assert_eq!(codes, [1, 2, 2, 4, 4, 4, 4, 8, 8]);
+    assert_eq!(cluster.layout(0, None).unwrap().first_code, Some(code("5+4")));
+}
+
+#[tokio::test]
+async fn with_spare_seats_no_new_file_begins_in_a_group_that_is_short_of_members() {
+    let mut cluster = Cluster::with_code(64, code("16+4+8")).await;
+    let usual = cluster.layout(0, None).unwrap().first_group();
+    let members = Vec::from_iter(cluster.roster().group(usual).unwrap().members.iter().map(|it| it.server.0));
+    cluster.stop(members[..4].iter().copied());
+    cluster.pass(7);
+    assert!((0..500).all(|seed| cluster.layout(seed, None).unwrap().first_group() != usual));
+    members[..4].iter().for_each(|&server| cluster.start(server));
+    cluster.pass(2);
+    assert_eq!(cluster.layout(0, None).unwrap().first_group(), usual);
+}
+
+#[tokio::test]
+async fn with_spare_seats_servers_that_are_down_keep_their_seats_for_as_long_as_no_record_is_at_stake() {
+    let mut cluster = Cluster::with_code(64, code("16+4+8")).await;
+    let group = cluster.roster().groups[0].clone();
+    let now =
+        |cluster: &Cluster| Vec::from_iter(cluster.roster().groups[0].members.iter().map(|it| it.server));
+    let (before, absence) =
+        (now(&cluster), |it: &Cluster| it.reconciler.absences_in([group.id].into_iter())[&group.id]);
+    cluster.stop([1, 10, 11, 21, 22].map(|seat| before[seat].0));
+    cluster.pass(30);
+    assert_eq!((absence(&cluster).down.len(), absence(&cluster).overdue.len()), (5, 0));
+    cluster.pass(850);
+    assert_eq!((now(&cluster), absence(&cluster).overdue.len()), (before.clone(), 5));
+    cluster.pass(30);
+    assert_eq!(now(&cluster).iter().zip(&before).filter(|(now, before)| now != before).count(), 5);
+
+    let before = now(&cluster);
+    cluster.stop([2, 3, 4, 5, 25].map(|seat| before[seat].0));
+    cluster.pass(15);
+    let replaced = (0..28).filter(|&seat| now(&cluster)[seat] != before[seat]);
+    assert_eq!(Vec::from_iter(replaced), [2, 3, 4, 5]);
+}
