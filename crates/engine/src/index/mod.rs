@@ -7,6 +7,7 @@
 pub(crate) mod cache;
 pub(crate) mod checkpoint;
 pub(crate) mod delta;
+pub(crate) mod fingers;
 pub(crate) mod free_list;
 pub(crate) mod memtable;
 pub(crate) mod mirror;

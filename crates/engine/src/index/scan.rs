@@ -37,19 +37,27 @@ impl<'a> View<'a> {
     }
 
     fn cursor(self, span: &Span, direction: Direction) -> Cursor<'a> {
+        self.cursor_unless_empty(span, direction).unwrap_or_else(|| Box::new(std::iter::empty()))
+    }
+
+    /// Most scans ask whether a span has any row, and it has none. Those allocate nothing.
+    fn cursor_unless_empty(self, span: &Span, direction: Direction) -> Option<Cursor<'a>> {
         if span.start[..] >= span.end[..] {
-            return Box::new(std::iter::empty());
+            return None;
         }
         let [Some(memtable), lower] = self.memtables else { return self.index.cursor(span, direction) };
         let view = Self { memtables: [lower, None], ..self };
-        let cursor = view.cursor(span, direction);
         let mut rows = memtable.rows_in(span);
-        Box::new(Merge {
-            upper: direction.step(&mut rows),
-            rows,
-            lower: None,
-            beneath: Beneath { memtable, view, span: span.clone(), direction, cursor },
-        })
+        let mut upper = direction.step(&mut rows);
+        let Some(cursor) = view.cursor_unless_empty(span, direction) else {
+            upper?;
+            let rows = std::iter::from_fn(move || upper.take().or_else(|| direction.step(&mut rows)));
+            return Some(Box::new(
+                rows.map(|(key, value)| Ok((Slice::Memtable(key), Slice::Memtable(value)))),
+            ));
+        };
+        let beneath = Beneath { memtable, view, span: span.clone(), direction, cursor };
+        Some(Box::new(Merge { upper, rows, lower: None, beneath }))
     }
 }
 

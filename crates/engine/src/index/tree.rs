@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::error::{Error, Result};
 use crate::index::cache::Cache;
+use crate::index::fingers::Fingers;
 use crate::index::mirror::{Extent, Mirror};
 use crate::index::node::Node;
 use crate::index::span::{Cursor, Direction, Row, Slice, Span};
@@ -83,16 +84,24 @@ pub(crate) struct Snapshot {
     /// How many pages it takes in each file.
     pub pages: u32,
     pub nodes: Arc<Nodes>,
+    pub fingers: Fingers,
 }
 
 impl Snapshot {
     pub(crate) fn get(&self, key: &[u8]) -> Result<Option<Slice<'_>>> {
+        let value = |leaf: &Arc<Node>, nth| {
+            (nth < leaf.len() && leaf.key(nth) == key).then(|| Slice::Value(leaf.clone(), nth))
+        };
+        if let Some(value) = self.fingers.seek(key, value) {
+            return Ok(value);
+        }
         let mut node = self.root.clone();
         while node.height > 0 {
             node = self.nodes.child(&node, node.link(node.child_for(key)).extent)?;
         }
         let nth = node.seek(key);
-        Ok((nth < node.len() && node.key(nth) == key).then_some(Slice::Value(node, nth)))
+        self.fingers.place(key, &node, nth);
+        Ok(value(&node, nth))
     }
 
     /// Has `load` give the first `most` nodes that a scan of `span` needs. Returns whether it gave them all.
@@ -105,10 +114,14 @@ impl Snapshot {
         visit(&self.root, span, &mut most, &load)
     }
 
-    pub(crate) fn cursor(&self, span: &Span, direction: Direction) -> Cursor<'_> {
-        let mut walk = Walk { nodes: &self.nodes, span: span.clone(), direction, path: Vec::new() };
+    /// `None` if the span is known to have no rows.
+    pub(crate) fn cursor(&self, span: &Span, direction: Direction) -> Option<Cursor<'_>> {
+        if self.fingers.seek(&span.start, |leaf, nth| leaf.key(nth) >= &span.end[..]) == Some(true) {
+            return None;
+        }
+        let mut walk = Walk { index: self, span: span.clone(), direction, path: Vec::new() };
         walk.enter(self.root.clone());
-        Box::new(std::iter::from_fn(move || walk.next().inspect_err(|_| walk.path.clear()).transpose()))
+        Some(Box::new(std::iter::from_fn(move || walk.next().inspect_err(|_| walk.path.clear()).transpose())))
     }
 }
 
@@ -133,7 +146,7 @@ fn visit(
 }
 
 struct Walk<'a> {
-    nodes: &'a Nodes,
+    index: &'a Snapshot,
     span: Span,
     direction: Direction,
     /// From the root down, each node and its rows that are yet to be visited.
@@ -147,6 +160,9 @@ impl<'a> Walk<'a> {
             Direction::Forward => node.seek(&self.span.start)..node.len(),
             Direction::Backward => 0..node.seek(&self.span.end),
         };
+        if node.height == 0 {
+            self.index.fingers.place(&self.span.start, &node, rows.start);
+        }
         self.path.push((node, rows));
     }
 
@@ -162,7 +178,7 @@ impl<'a> Walk<'a> {
             } else if node.height == 0 {
                 return Ok(Some((Slice::Key(node.clone(), nth), Slice::Value(node.clone(), nth))));
             } else {
-                let child = self.nodes.child(node, node.link(nth).extent)?;
+                let child = self.index.nodes.child(node, node.link(nth).extent)?;
                 self.enter(child);
             }
         }

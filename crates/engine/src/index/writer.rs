@@ -86,7 +86,13 @@ impl IndexWriter {
         options: &Options,
     ) -> Self {
         let nodes = Arc::new(Nodes { mirror, cache: Mutex::new(Cache::new(options.cache_bytes)) });
-        let latest = Arc::new(Snapshot { root: Arc::new(root), summary, pages: free.used(), nodes });
+        let latest = Arc::new(Snapshot {
+            root: Arc::new(root),
+            summary,
+            pages: free.used(),
+            nodes,
+            fingers: Default::default(),
+        });
         Self {
             latest,
             header,
@@ -188,7 +194,13 @@ impl IndexWriter {
         self.shrinking.take_if(|(_, commits_left)| *commits_left == 0);
         self.header = Header { serial: self.header.serial + 1, needs_repair: false, roots };
         old.nodes.mirror.commit(self.header)?;
-        self.latest = Arc::new(Snapshot { root: Arc::new(root), summary, pages, nodes: old.nodes.clone() });
+        self.latest = Arc::new(Snapshot {
+            root: Arc::new(root),
+            summary,
+            pages,
+            nodes: old.nodes.clone(),
+            fingers: Default::default(),
+        });
         old.nodes.mirror.set_length(self.free.end())
     }
 }
