@@ -8,6 +8,7 @@
 //! waits that out before it begins. `testing/model/leaders.cc` checks the rule.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -17,15 +18,16 @@ use openraft::async_runtime::WatchReceiver;
 use openraft::{Instant, ReadPolicy, ServerState};
 use parking_lot::Mutex;
 use protocol::meta::RequestId;
-use tokio::sync::watch;
+use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::sleep;
 
+use crate::batching::{self, Proposal};
 use crate::machine::Raft;
 use crate::make_way::make_way;
 use crate::network::Network;
 use crate::read_index::{Muster, Witnesses};
 use crate::tables::{INSTALLING, TENURE};
-use crate::types::{Step, Vote};
+use crate::types::{Answers, Step, Vote};
 
 /// A leader that no majority has answered for this long, and for two round trips more, has probably been replaced.
 const SILENCE: Duration = Duration::from_millis(2200);
@@ -67,6 +69,9 @@ struct Spell {
     /// When the read lease ends, by the clock that counts suspends.
     lease_end: Mutex<Duration>,
     number: u64,
+    proposals: mpsc::UnboundedSender<Proposal>,
+    /// The sum of the revisions of `TENURE` and `INSTALLING` when they last showed that this is the latest tenure.
+    latest_at: AtomicU64,
     over: watch::Sender<bool>,
 }
 
@@ -94,13 +99,19 @@ impl Leadership {
     /// Commits and applies a command, and gives its answer: the first answer, if `request` has had one.
     pub async fn propose(&self, request: Option<RequestId>, command: Bytes) -> Result<Bytes, NotLeader> {
         let _timer = timing::Stage::LeaderCommit.begin();
-        let step = Step::Command { tenure: self.number(), request, command };
+        let (answer, answered) = oneshot::channel();
+        self.0.proposals.send(Proposal { request, command, answer }).map_err(|_| NotLeader)?;
+        answered.await.map_err(|_| NotLeader)
+    }
+
+    async fn commit(&self, commands: Vec<(Option<RequestId>, Bytes)>) -> Answers {
+        let step = Step::Batch { tenure: self.number(), commands };
         // Raft refuses a write either before logging it, or because this tenure is over. So none is doubled.
         let written = self.persist(|| async {
             self.0.engine.room().await;
             self.0.raft.client_write(step.clone()).await
         });
-        written.await?.data.ok_or(NotLeader)
+        written.await.map_or_else(|NotLeader| Answers::new(), |written| written.data)
     }
 
     /// Returns once a majority has shown, after the call began, that this node leads. No clock is trusted.
@@ -113,7 +124,7 @@ impl Leadership {
             () = self.ended() => return Err(NotLeader),
         };
         if !is_proved {
-            self.persist(|| self.0.raft.ensure_linearizable(ReadPolicy::ReadIndex)).await?;
+            Box::pin(self.persist(|| self.0.raft.ensure_linearizable(ReadPolicy::ReadIndex))).await?;
         }
         *self.0.lease_end.lock() = asked + READ_LEASE;
         // Raft may have lost the lead and won it back, unnoticed as yet.
@@ -154,8 +165,14 @@ impl Leadership {
 
     /// False once another tenure has begun, or a snapshot has begun to replace the tables.
     fn is_latest(&self, tables: &Tables) -> bool {
-        matches!(tables.get(INSTALLING, &()), Ok(None))
-            && tables.get(TENURE, &()).is_ok_and(|latest| latest == Some(self.number()))
+        let revisions = tables.revision(TENURE) + tables.revision(INSTALLING);
+        let is_latest = self.0.latest_at.load(Relaxed) == revisions
+            || matches!(tables.get(INSTALLING, &()), Ok(None))
+                && tables.get(TENURE, &()).is_ok_and(|latest| latest == Some(self.number()));
+        if is_latest {
+            self.0.latest_at.store(revisions, Relaxed);
+        }
+        is_latest
     }
 
     fn end(&self) {
@@ -263,6 +280,7 @@ async fn hold(
         never = make_way(raft, network, || silence(network)) => match never {},
     };
     let muster = || Muster::new(network.clone(), engine.clone(), vote);
+    let (proposals, proposed) = mpsc::unbounded_channel();
     let spell = Spell {
         raft: raft.clone(),
         engine: engine.clone(),
@@ -270,11 +288,16 @@ async fn hold(
         witnessed_muster: muster(),
         lease_end: Mutex::default(),
         number,
+        proposals,
+        latest_at: AtomicU64::new(u64::MAX),
         over: watch::Sender::new(false),
     };
     let holder = Holder { tenure: Leadership(Arc::new(spell)), published };
     tracing::info!(tenure = number, "leads the metadata service");
     published.send_replace(Some(holder.tenure.clone()));
+    // It has a task of its own, which is woken for every command.
+    let tenure = holder.tenure.clone();
+    let _batcher = network.host.spawn(async move { batching::run(proposed, |it| tenure.commit(it)).await });
     while !holder.tenure.is_over() && has_majority(raft, network) {
         sleep(WATCH).await;
     }

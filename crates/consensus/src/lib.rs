@@ -29,6 +29,7 @@
 
 mod addresses;
 mod ancestry;
+mod batching;
 mod disk_watchdog;
 mod election_timer;
 mod forgery;

@@ -52,6 +52,7 @@ fn purge_some(tables: &mut Tables, last: LogId) -> Result<bool, engine::Error> {
 pub(crate) fn weight(entry: &Entry) -> usize {
     match &entry.payload {
         EntryPayload::Normal(Step::Command { command, .. }) => command.len(),
+        EntryPayload::Normal(Step::Batch { commands, .. }) => commands.iter().map(|(_, it)| it.len()).sum(),
         _ => 0,
     }
 }

@@ -4,7 +4,6 @@
 use std::io;
 use std::sync::Arc;
 
-use bytes::Bytes;
 use engine::{Engine, Tables};
 use futures::{Stream, TryStreamExt};
 use openraft::storage::{EntryResponder, RaftStateMachine};
@@ -12,7 +11,7 @@ use openraft::{EntryPayload, RaftSnapshotBuilder};
 
 use crate::snapshot::{self, Image, Snapshot};
 use crate::tables::{APPLIED, MEMBERSHIP, TENURE};
-use crate::types::{Entry, LogId, Membership, SnapshotMeta, Step, Types};
+use crate::types::{Answers, Entry, LogId, Membership, SnapshotMeta, Step, Types};
 use crate::{Apply, ancestry, reply_cache};
 
 pub(crate) type Raft = openraft::Raft<Types, Machine>;
@@ -30,36 +29,41 @@ impl Machine {
         Self { engine, apply, sending: Arc::default() }
     }
 
-    pub fn apply_entry(&self, entry: Entry) -> Result<Option<Bytes>, engine::Error> {
+    pub fn apply_entry(&self, entry: Entry) -> Result<Answers, engine::Error> {
         let tables = &mut self.engine.lock();
-        let mut answer = None;
+        let mut answers = Answers::new();
         ancestry::record(tables, &entry)?;
         match entry.payload {
             EntryPayload::Blank => {}
             EntryPayload::Membership(voters) => {
                 tables.put(MEMBERSHIP, &(), &Membership::new(Some(entry.log_id), voters));
             }
-            EntryPayload::Normal(step) => answer = self.take_step(tables, entry.log_id.index, step)?,
+            EntryPayload::Normal(step) => answers = self.take_step(tables, entry.log_id.index, step)?,
         }
         reply_cache::sweep(tables, entry.log_id.index)?;
         tables.put(APPLIED, &(), &entry.log_id);
-        Ok(answer)
+        Ok(answers)
     }
 
-    fn take_step(&self, tables: &mut Tables, index: u64, step: Step) -> Result<Option<Bytes>, engine::Error> {
-        let Step::Command { tenure, request, command } = step else {
-            tables.put(TENURE, &(), &index);
-            return Ok(None);
+    fn take_step(&self, tables: &mut Tables, index: u64, step: Step) -> Result<Answers, engine::Error> {
+        let (tenure, commands) = match step {
+            Step::Begin { .. } => {
+                tables.put(TENURE, &(), &index);
+                return Ok(Answers::new());
+            }
+            Step::Command { tenure, request, command } => (tenure, vec![(request, command)]),
+            Step::Batch { tenure, commands } => (tenure, commands),
         };
         if tables.get(TENURE, &())? != Some(tenure) {
-            return Ok(None);
+            return Ok(Answers::new());
         }
-        match request {
+        let answers = commands.into_iter().map(|(request, command)| match request {
             Some(request) => {
                 reply_cache::once(tables, request, index, |tables| (self.apply)(tables, &command))
             }
             None => (self.apply)(tables, &command).map(Some),
-        }
+        });
+        answers.collect()
     }
 }
 
@@ -84,9 +88,9 @@ impl RaftStateMachine<Types> for Machine {
     {
         while let Some((entry, responder)) = entries.try_next().await? {
             self.engine.room().await;
-            let answer = self.apply_entry(entry).map_err(io::Error::other)?;
+            let answers = self.apply_entry(entry).map_err(io::Error::other)?;
             if let Some(responder) = responder {
-                responder.send(answer);
+                responder.send(answers);
             }
         }
         Ok(())

@@ -24,15 +24,21 @@ impl fmt::Display for VoterId {
 pub(crate) enum Step {
     /// Starts a tenure, whose number is this entry's index. The salt is random.
     Begin { salt: u64 },
-    /// A command, which is ignored unless its tenure is still the latest.
+    /// A batch of one command. Only in logs of disk formats up to 12.
     Command { tenure: u64, request: Option<RequestId>, command: Bytes },
+    /// Commands, which are ignored unless their tenure is still the latest.
+    Batch { tenure: u64, commands: Vec<(Option<RequestId>, Bytes)> },
 }
+
+/// The answer to each of an entry's commands, in order. It is empty if they were ignored.
+pub(crate) type Answers = Vec<Option<Bytes>>;
 
 impl fmt::Display for Step {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::Begin { .. } => write!(out, "begin"),
             Self::Command { command, .. } => write!(out, "a command of {} bytes", command.len()),
+            Self::Batch { commands, .. } => write!(out, "{} commands", commands.len()),
         }
     }
 }
@@ -40,7 +46,7 @@ impl fmt::Display for Step {
 openraft::declare_raft_types!(
     pub(crate) Types:
         D = Step,
-        R = Option<Bytes>,
+        R = Answers,
         NodeId = VoterId,
         Node = Voter,
         AsyncRuntime = HostRuntime,

@@ -18,14 +18,20 @@ pub const LOG: u8 = tables::LOG.number();
 /// The table whose rows go through [`staged_page`].
 pub const STAGED: u8 = tables::STAGED.number();
 
-/// Converts the command in an entry of the log, if it has one.
+/// Converts the commands in an entry of the log.
 pub fn entry(
     value: &[u8],
     convert: fn(&[u8]) -> Result<Bytes, Unconvertible>,
 ) -> Result<Option<Vec<u8>>, Unconvertible> {
     let mut entry: Entry = wire::decode(value)?;
-    if let EntryPayload::Normal(types::Step::Command { command, .. }) = &mut entry.payload {
-        *command = convert(command)?;
+    match &mut entry.payload {
+        EntryPayload::Normal(types::Step::Command { command, .. }) => *command = convert(command)?,
+        EntryPayload::Normal(types::Step::Batch { commands, .. }) => {
+            for (_, command) in commands {
+                *command = convert(command)?;
+            }
+        }
+        _ => {}
     }
     Ok(Some(wire::encode(&entry).into()))
 }
