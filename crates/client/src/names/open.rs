@@ -12,12 +12,8 @@ use tokio::time::timeout;
 
 use super::truncate::Truncate;
 use super::{Client, Through};
-use crate::session::{Granted, Reservation};
+use crate::session::{Granted, Reservation, TURNS_IN_DEADLINE};
 use crate::{Error, File, Handle, LayoutCheck, Result};
-
-/// An open waits for an earlier one for this fraction of its deadline, and then goes ahead by itself. The wait must outlast an
-/// election, or else every rank of a job would send its own open to the new leader.
-const TURNS_IN_DEADLINE: u32 = 8;
 
 /// An open that the service has committed, and that no descriptor owns yet.
 pub(super) struct Committed<'a> {

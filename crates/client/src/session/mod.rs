@@ -65,7 +65,7 @@ pub(crate) use permits::Granted;
 use permits::{FilePermit, Permits};
 pub use programs::Running;
 pub use quota::Admitted;
-pub(crate) use shared_calls::SharedCalls;
+pub(crate) use shared_calls::{SharedCalls, TURNS_IN_DEADLINE};
 pub(crate) use shared_truncates::TruncateKey;
 use validity::Moment;
 
@@ -98,6 +98,7 @@ pub(crate) struct Session {
     pub report_jobs: OnceLock<mount::ReportJobs>,
     pub inode_leases: Arc<InodeLeases>,
     pub name_cache: NameCache,
+    writer_turns: SharedCalls<writers::WriterKey, ()>,
     programs: programs::Programs,
     quotas: quota::Quotas,
     atimes: atimes::Atimes,
@@ -244,6 +245,7 @@ impl Session {
             meta,
             deadline: servers.options().deadline,
             state: Mutex::new(state),
+            writer_turns: SharedCalls::default(),
             lease_news: Notify::new(),
             confirmation_due: Notify::new(),
             closes_due: Notify::new(),

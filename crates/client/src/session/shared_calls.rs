@@ -13,6 +13,10 @@ use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
+/// An open waits for an earlier one for this fraction of its deadline, and then goes ahead by itself. The wait must outlast an
+/// election, or else every rank of a job would send its own open to the new leader.
+pub(crate) const TURNS_IN_DEADLINE: u32 = 8;
+
 /// The calls that are running or waiting, by key. It holds nothing for a key that has no caller.
 pub(crate) struct SharedCalls<K, T>(Mutex<BTreeMap<K, Arc<Queue<T>>>>);
 

@@ -18,14 +18,19 @@ use protocol::namespace::{
     JobRun, LeaseId, Refusal, ResumeWriting,
 };
 use protocol::{FencingToken, FileId};
+use tokio::time::timeout;
 
 use super::keepalive::MAX_HOLDS;
 use super::set_id::SetIdBits;
+use super::shared_calls::TURNS_IN_DEADLINE;
 use super::{Descriptor, Handle, Session, State};
 use crate::{Error, MetaLink, Result};
 
 /// How many ended writers are remembered, for a `stat` that comes before the service has heard of them.
 const ENDED_WRITERS_MAX: usize = 256;
+
+/// Who may share a new writer: the file, the job's user, id, restart count and step, and whether the open only appends.
+pub(super) type WriterKey = (FileId, Option<(u32, u64, u64, Option<u64>)>, bool);
 
 /// The write descriptors of one file, as the service knows them.
 pub(super) struct Writer {
@@ -255,6 +260,18 @@ impl Handle {
         if let Some(earlier) = earlier {
             let _now_known = earlier.check(self.forgotten_token(&earlier).await?);
         }
+        // An open makes no writer if the file's other writers are slow to answer. The node's ranks then all come here together, and
+        // the first registers a writer for the rest. A rank never waits for another job's, which may have to outlast a silent node.
+        let mut turn = None;
+        if !must_ask && admitted.is_none() {
+            let key = (
+                file,
+                job.map(|job| (job.user, job.id, job.restarts, job.step)),
+                super::origin::only_appends(),
+            );
+            let first = timeout(session.deadline / TURNS_IN_DEADLINE, session.writer_turns.take_turn(key));
+            turn = Box::pin(first).await.ok();
+        }
         let mut may_have_fenced = false;
         while std::mem::take(&mut must_ask)
             || !self.join_writer(&mut session.state.lock(), job, admitted.take())
@@ -280,6 +297,7 @@ impl Handle {
                 }
             }
         }
+        drop(turn);
         // The open may have waited for the lapse that has lost the writes.
         if may_have_fenced && let Ok(inode) = Box::pin(session.meta.call(Describe(file))).await? {
             self.note_losses(&inode);

@@ -57,6 +57,21 @@ fn ranks_that_open_a_file_which_has_writers_share_their_lookups_and_one_commit()
 }
 
 #[test]
+fn ranks_share_one_new_writer_when_the_files_other_writer_is_slow_to_answer() {
+    scenario(async |site| {
+        let link = site.cluster(5).await;
+        let ((_writer, handle), client) = (written_elsewhere(site).await, node(site, "a").await);
+        site.world.node("writer").set_link_delay(seconds(1));
+        let opens = try_join_all((0..RANKS).map(|_| client.open(handle.id())));
+        let (counts, handles) = requests_in(&link, ["Open", "BeginWriting"], opens).await;
+        assert_eq!(counts, [1, 1]);
+        let handles = handles.unwrap();
+        try_join_all(handles.iter().zip(0..).map(|(handle, rank)| handle.write(rank, b"x"))).await.unwrap();
+        assert_eq!(handle.read(0, 100).await.unwrap(), "x".repeat(RANKS));
+    });
+}
+
+#[test]
 fn a_rank_shares_no_answer_that_was_asked_for_before_its_call() {
     scenario(async |site| {
         site.cluster(5).await;
