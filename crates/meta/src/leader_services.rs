@@ -148,11 +148,11 @@ impl LeaderServices {
             }
             Request::Service(ServiceRequest::GetSummary(_)) => {
                 self.count("GetSummary");
-                self.summaries.get(self.summary()).await
+                Box::pin(self.summaries.get(self.summary())).await
             }
             Request::Cluster(protocol::cluster::Request::GetStatus(_)) => {
                 self.count("GetStatus");
-                Ok(wire::encode(&self.status().await?))
+                Ok(wire::encode(&Box::pin(self.status()).await?))
             }
             Request::Cluster(protocol::cluster::Request::Heartbeat(mut report)) => {
                 self.count("Heartbeat");
@@ -169,7 +169,7 @@ impl LeaderServices {
             }
             Request::Cluster(request) => {
                 self.count(request.name());
-                self.cluster.handle(id, request).await
+                Box::pin(self.cluster.handle(id, request)).await
             }
             Request::Namespace(caller, mut request, origin) => {
                 if let protocol::namespace::Request::RenewLease(call) = &mut request
@@ -187,7 +187,7 @@ impl LeaderServices {
                 let namespace = self.namespace.wait().await;
                 // Its answer tells the client nothing, so it does not matter which history gives it.
                 if matches!(request, protocol::namespace::Request::CloseAndReport(_)) {
-                    return namespace.handle(asker, request).await;
+                    return Box::pin(namespace.handle(asker, request)).await;
                 }
                 let began = Instant::now();
                 let only_confirms = matches!(
@@ -198,7 +198,7 @@ impl LeaderServices {
                     true => self.witnesses.confirm_with_voters().left_future(),
                     false => self.witnesses.confirm().right_future(),
                 };
-                let (reply, ()) = try_join(namespace.handle(asker, request), confirmation).await?;
+                let (reply, ()) = Box::pin(try_join(namespace.handle(asker, request), confirmation)).await?;
                 self.witnesses.outgrow().await?;
                 // A lock may be granted long after it was asked for. A cache's confirmation speaks only of the time when
                 // it was sent, however long it has taken.

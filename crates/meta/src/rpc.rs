@@ -151,7 +151,7 @@ impl RpcHandler {
             Question::Enlist | Question::EnlistAnew => None,
             Question::Echo(bytes) => Some((Verdict::Answered, bytes)),
             Question::Probe(address) => {
-                Some((Verdict::Answered, wire::encode(&self.context.probe(&address).await)))
+                Some((Verdict::Answered, wire::encode(&Box::pin(self.context.probe(&address)).await)))
             }
             Question::Renew { voter, has_diverged } => self.renew(VoterId(voter), has_diverged).await,
             Question::GiveUp(voters) => {
@@ -163,8 +163,8 @@ impl RpcHandler {
                 self.replica.learn_addresses(addresses);
                 Some((Verdict::Answered, wire::encode(&self.replica.addresses())))
             }
-            Question::Format(format, spare_seats) => self.format(format, spare_seats).await,
-            Question::Call(id, request) => self.call(id, request, seen).await.map(|(reply, at)| {
+            Question::Format(format, spare_seats) => Box::pin(self.format(format, spare_seats)).await,
+            Question::Call(id, request) => Box::pin(self.call(id, request, seen)).await.map(|(reply, at)| {
                 stamp = at;
                 reply
             }),
@@ -264,7 +264,7 @@ impl RpcHandler {
         let _timer = is_part_of_an_open(&request).then(|| timing::Stage::LeaderRequest.begin());
         let serve = async {
             office.check(seen).await?;
-            let reply = office.serve(id, request).await?;
+            let reply = Box::pin(office.serve(id, request)).await?;
             Ok::<_, NotLeader>((
                 (Verdict::Leading, reply),
                 is_about_names.then(|| office.leader.peek(history::stamp)).transpose()?,

@@ -10,24 +10,21 @@
 //! The file's live writers hear first that they have outlasted the token. One that met it on a storage server would have to
 //! ask the service, which may be down by then.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
 use cue::Cue;
 use engine::Tables;
-use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt};
-use parking_lot::Mutex;
 use protocol::meta::RequestId;
 use protocol::namespace::{
     Answer, Attributes, BeginWriting, EndRuns, ExcludeWriters, Headrooms, LeaseId, Refusal,
 };
 use protocol::{FencingToken, FileId, Sabotage, sabotaged, wire};
-use tokio::sync::{OnceCell, watch};
 use tokio::time::{sleep, timeout};
 
+use super::announcements::{Announcements, Awaited};
 use super::ended_runs::Ending;
 use super::openers::{self, Relation};
 use super::takeovers::{self, Actor};
@@ -47,89 +44,6 @@ const ROLL_CALL_DELAY_PER_WRITER: Duration = Duration::from_micros(250);
 const WRITER_POLL: Duration = Duration::from_millis(250);
 /// An [`EndRuns`] has no more commits in the log at once than one user's other requests can have.
 const FILES_FENCED_AT_ONCE: usize = protocol::namespace::MAX_REQUESTS_PER_USER;
-
-/// Has live writers renew their leases early, which shows that they live and takes them past a new token.
-#[derive(Default)]
-pub struct Announcements {
-    listeners: Entries<LeaseId, watch::Sender<Listener>>,
-    /// All the ranks that wait for one token share its announcement.
-    tokens: Entries<(FileId, FencingToken), OnceCell<()>>,
-}
-
-#[derive(Default)]
-struct Listener {
-    /// The highest token that the client should hear of.
-    wanted: FencingToken,
-    /// The highest position that it has said it knows.
-    stood_at: FencingToken,
-    /// How many of its renewals have arrived.
-    renewals: u64,
-    /// Whether a roll call waits for the next.
-    is_called: bool,
-}
-
-impl Announcements {
-    /// Takes note of a renewal. The future is ready once that should be answered early.
-    pub fn listen(&self, lease: LeaseId, stood_at: FencingToken) -> impl Future<Output = ()> {
-        let listener = Shared::get(&self.listeners, lease);
-        listener.value.send_modify(|it| {
-            (it.stood_at, it.renewals, it.is_called) = (it.stood_at.max(stood_at), it.renewals + 1, false);
-        });
-        async move { listener.until(|it| it.wanted > stood_at || it.is_called).await }
-    }
-
-    /// Waits for the client's next renewal, and asks for one if none has come after `delay`.
-    async fn hear(&self, lease: LeaseId, delay: Duration) {
-        let listener = Shared::get(&self.listeners, lease);
-        let before = listener.value.borrow().renewals;
-        if timeout(delay, listener.until(|it| it.renewals > before)).await.is_err() {
-            listener.value.send_modify(|it| it.is_called |= it.renewals == before);
-            listener.until(|it| it.renewals > before).await;
-        }
-    }
-
-    async fn tell(&self, lease: LeaseId, token: FencingToken) {
-        let listener = Shared::get(&self.listeners, lease);
-        listener.value.send_modify(|it| it.wanted = it.wanted.max(token));
-        listener.until(|it| it.stood_at >= token).await;
-    }
-}
-
-/// Each value with the number of its users.
-type Entries<K, V> = Mutex<BTreeMap<K, (usize, Arc<V>)>>;
-
-/// An entry of a map that stays there only while somebody has it.
-struct Shared<'a, K: Ord, V> {
-    map: &'a Entries<K, V>,
-    key: K,
-    value: Arc<V>,
-}
-
-impl<'a, K: Ord + Copy, V: Default> Shared<'a, K, V> {
-    fn get(map: &'a Entries<K, V>, key: K) -> Self {
-        let mut entries = map.lock();
-        let (users, value) = entries.entry(key).or_default();
-        *users += 1;
-        Self { map, key, value: value.clone() }
-    }
-}
-
-impl<K: Ord, V> Drop for Shared<'_, K, V> {
-    fn drop(&mut self) {
-        let mut entries = self.map.lock();
-        let (users, _) = entries.get_mut(&self.key).expect("it has a user");
-        *users -= 1;
-        if *users == 0 {
-            entries.remove(&self.key);
-        }
-    }
-}
-
-impl Shared<'_, LeaseId, watch::Sender<Listener>> {
-    async fn until(&self, is_met: impl FnMut(&Listener) -> bool) {
-        self.value.subscribe().wait_for(is_met).await.map(drop).expect("this keeps the sender");
-    }
-}
 
 pub struct Fencing<'a> {
     pub announcements: &'a Announcements,
@@ -162,30 +76,25 @@ impl Fencing<'_> {
             return Ok(());
         }
         let leases = self.leader.peek(|tables| roll(tables, file, actor))?;
-        let hear = |lease, writers| self.announcements.hear(lease, ROLL_CALL_DELAY_PER_WRITER * writers);
-        self.with_each_writer(file, leases, caller, hear).await
+        let mut silent = self.announcements.await_renewals(others(leases, caller));
+        if timeout(ROLL_CALL_DELAY_PER_WRITER * silent.len() as u32, silent.all_heard()).await.is_err() {
+            silent.call();
+        }
+        self.await_writers(file, silent).await
     }
 
-    /// Runs `wait` for each of these leases that write the file, until it ends or the lease no longer does. `wait` also gets their number.
-    async fn with_each_writer<F: Future<Output = ()>>(
-        &self,
-        file: FileId,
-        mut leases: BTreeSet<LeaseId>,
-        except: Option<LeaseId>,
-        wait: impl Fn(LeaseId, u32) -> F,
-    ) -> Result<(), NotLeader> {
-        leases.retain(|&lease| Some(lease) != except);
-        let waits = Vec::from_iter(leases.iter().map(|&lease| {
-            let mut wait = Box::pin(wait(lease, leases.len() as u32));
-            async move {
-                while timeout(WRITER_POLL, &mut wait).await.is_err()
-                    && self.leader.peek(|tables| writers::is_written_under(tables, file, lease))?
-                {
+    /// Waits until each of these clients has been heard, or no longer writes the file.
+    async fn await_writers(&self, file: FileId, mut silent: Awaited<'_>) -> Result<(), NotLeader> {
+        while timeout(WRITER_POLL, silent.all_heard()).await.is_err() {
+            let mut ended = BTreeSet::new();
+            for lease in silent.leases() {
+                if !self.leader.peek(|tables| writers::is_written_under(tables, file, lease))? {
+                    ended.insert(lease);
                 }
-                Ok(())
             }
-        }));
-        try_join_all(waits).await.map(drop)
+            silent.excuse(&ended);
+        }
+        Ok(())
     }
 
     pub async fn begin_writing(
@@ -292,18 +201,20 @@ impl Fencing<'_> {
         token: FencingToken,
         opener: Option<LeaseId>,
     ) -> Result<(), NotLeader> {
-        let announce = || async {
+        let announce = async {
             let leases = self.leader.peek(|tables| writers::live_leases(tables, file))?;
-            self.with_each_writer(file, leases, opener, |lease, _| self.announcements.tell(lease, token))
-                .await
+            self.await_writers(file, self.announcements.tell(others(leases, opener), token)).await
         };
-        let once = Shared::get(&self.announcements.tokens, (file, token));
-        once.value.get_or_try_init(announce).await.copied()
+        self.announcements.once(file, token, announce).await
     }
 
     async fn propose(&self, id: Option<RequestId>, change: Change) -> Result<Bytes, NotLeader> {
         self.leader.propose(id, Command::new(self.leader, change)).await
     }
+}
+
+fn others(leases: BTreeSet<LeaseId>, except: Option<LeaseId>) -> impl Iterator<Item = LeaseId> {
+    leases.into_iter().filter(move |&lease| Some(lease) != except)
 }
 
 /// The leases that a caller must hear from, or see lapse, before it opens the file for writing or truncates it.

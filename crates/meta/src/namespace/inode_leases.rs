@@ -32,8 +32,10 @@ pub struct InodeLeases {
     leader: Leader,
     /// Taken before the tables, never after.
     memory: Mutex<Memory>,
-    /// Wakes everything that waits, but for renewals.
+    /// Wakes everything that waits, but for renewals and [`Self::await_claims`].
     progress: Notify,
+    /// After an election, every node's change may wait for the claims of all. So only the last claim wakes them.
+    claimed: Notify,
     /// The queue for [`Memory::turn`].
     turns: Arc<tokio::sync::Mutex<()>>,
 }
@@ -69,7 +71,7 @@ impl InodeLeases {
         let table = LeaseTable::new(leader.peek(holds::leases)?);
         let memory =
             Mutex::new(Memory { table, bells: BTreeMap::new(), turn: None, known_written: BTreeSet::new() });
-        Ok(Self { leader, memory, progress: Notify::new(), turns: Arc::default() })
+        Ok(Self { leader, memory, progress: Notify::new(), claimed: Notify::new(), turns: Arc::default() })
     }
 
     /// Looks a name up, and in the same step grants a lease on the place of a directory that it finds.
@@ -96,8 +98,22 @@ impl InodeLeases {
     }
 
     /// Waits until every client of an earlier leader has claimed its leases from this one, or has lapsed.
-    pub async fn await_claims(&self) -> Result<(), NotLeader> {
-        self.until(|memory, _| Ok((!memory.table.awaits_claims()).then_some(()))).await
+    pub async fn await_claims(&self) {
+        loop {
+            let claimed = self.claimed.notified();
+            if !self.memory.lock().table.awaits_claims() {
+                return;
+            }
+            claimed.await;
+        }
+    }
+
+    /// Wakes those who wait, now that a client has reported or gone.
+    fn note_progress(&self, table: &LeaseTable) {
+        self.progress.notify_waiters();
+        if !table.awaits_claims() {
+            self.claimed.notify_waiters();
+        }
     }
 
     /// Grants a lease on a directory's place, and recalls it at once if the directory is not where the holder has it.
@@ -124,8 +140,10 @@ impl InodeLeases {
         for (directory, place) in &report.claims {
             self.claim(Holder { lease, serial: report.serial }, *directory, place.as_ref())?;
         }
-        self.memory.lock().table.note_report(lease, report);
-        self.progress.notify_waiters();
+        let table = &mut self.memory.lock().table;
+        if table.note_report(lease, report) {
+            self.note_progress(table);
+        }
         Ok(())
     }
 
@@ -278,7 +296,7 @@ impl InodeLeases {
             };
             return self.until(outcome).await;
         };
-        self.until(|memory, _| Ok((!memory.table.awaits_claims()).then_some(()))).await?;
+        self.await_claims().await;
         let _queue = self.turns.clone().lock_owned().await;
         self.memory.lock().turn = Some(Turn { client, ready_since: None, _queue });
         self.until(|memory, _| Ok((!memory.table.is_awaited(client)).then_some(true))).await
@@ -286,8 +304,9 @@ impl InodeLeases {
 
     /// For a client whose lease has ended.
     pub fn forget(&self, lease: LeaseId) {
-        self.memory.lock().table.forget(lease);
-        self.progress.notify_waiters();
+        let table = &mut self.memory.lock().table;
+        table.forget(lease);
+        self.note_progress(table);
     }
 
     /// Drops the leases of clients that have lapsed, and a turn that is not used, for as long as this node leads.
@@ -311,7 +330,7 @@ impl InodeLeases {
                 !table.is_awaited(turn.client)
                     && turn.ready_since.get_or_insert_with(Instant::now).elapsed() >= TURN_TIMEOUT
             });
-            self.progress.notify_waiters();
+            self.note_progress(table);
         }
     }
 

@@ -96,10 +96,9 @@ impl LeaseTable {
     }
 
     /// Takes in a report, all but its claims, which must have been granted first.
-    pub fn note_report(&mut self, lease: LeaseId, report: &LeaseReport) {
-        if report.has_claimed_all {
-            self.unclaimed.remove(&lease);
-        }
+    /// Returns whether anyone may now have less to wait for. Most renewals have no news.
+    pub fn note_report(&mut self, lease: LeaseId, report: &LeaseReport) -> bool {
+        let is_last_claim = report.has_claimed_all && self.unclaimed.remove(&lease) && !self.awaits_claims();
         let client = self.clients.entry(lease).or_default();
         (client.is_mount, client.is_silent) = (Some(report.is_mount), false);
         for &(subject, serial) in &report.released {
@@ -111,6 +110,10 @@ impl LeaseTable {
         for recall in report.acknowledged.iter().filter_map(|id| client.recalls.remove(id)) {
             self.debts.remove(&(recall.subject, recall.id, lease));
         }
+        is_last_claim
+            || !report.acknowledged.is_empty()
+            || !report.released.is_empty()
+            || !report.claims.is_empty()
     }
 
     /// For a client whose lease has ended.

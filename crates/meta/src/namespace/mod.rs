@@ -8,6 +8,7 @@
 mod acl;
 mod actor;
 mod allocation;
+mod announcements;
 mod atimes;
 mod attributes;
 pub mod authored;

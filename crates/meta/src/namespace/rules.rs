@@ -33,10 +33,14 @@ pub async fn ensure_adopted(leader: &Leader) -> Result<(), NotLeader> {
     let is_due = |tables: &Tables| {
         Ok(!are_adopted(tables)? && (trash::is_in_use(tables)? || quota::are_in_use(tables)?))
     };
+    let are_times_due = |tables: &Tables| Ok(trash::is_in_use(tables)? && !keeps_inherited_times(tables)?);
+    if !leader.peek(|tables| Ok(is_due(tables)? || are_times_due(tables)?))? {
+        return Ok(());
+    }
     if leader.peek(is_due)? {
         Box::pin(leader.propose(None, Command::new(leader, Change::AdoptRules))).await?;
     }
-    if leader.peek(|tables| Ok(trash::is_in_use(tables)? && !keeps_inherited_times(tables)?))? {
+    if leader.peek(are_times_due)? {
         let change = Change::Trash(trash::Change::KeepInheritedTimes);
         Box::pin(leader.propose(None, Command::new(leader, change))).await?;
     }

@@ -23,9 +23,10 @@ use serde::Serialize;
 use tokio::sync::{Notify, oneshot};
 use tokio::time::Instant;
 
+use super::announcements::Announcements;
 use super::authored::Signature;
 use super::cache::Caches;
-use super::fencing::{Announcements, Fencing};
+use super::fencing::Fencing;
 use super::inode_leases::InodeLeases;
 use super::leases::Leases;
 use super::measurer::Measurer;
@@ -207,13 +208,15 @@ impl Service {
     /// Serves a request, and encodes the reply.
     pub async fn handle(self: &Arc<Self>, asker: Asker, request: Request) -> Result<Bytes, NotLeader> {
         let id = asker.id;
-        let serve = |request| self.serve(asker, request).inspect_ok(|reply| self.merges.note_reply(reply));
+        // Thousands of requests are in progress at once, and each future that wraps a large one may hold several copies.
+        let serve =
+            |request| Box::pin(self.serve(asker, request)).inspect_ok(|reply| self.merges.note_reply(reply));
         let Request::Cached(call) = request else { return serve(request).await };
         let inner = match &call.errand {
             CacheErrand::Serve(encoded) => wire::decode(encoded).ok(),
             CacheErrand::Confirm | CacheErrand::AwaitRecalls => None,
         };
-        let inner = inner.map(|request| Box::pin(serve(request)));
+        let inner = inner.map(serve);
         let knows_all_opens = self.cluster.is_sure(cluster::Doubt::Opens)?;
         Ok(wire::encode(&self.caches.serve(id, call, knows_all_opens, inner).await?))
     }
@@ -283,9 +286,12 @@ impl Service {
             Request::FindUnwitnessedCut(call) => {
                 return Ok(wire::encode(&self.cluster.find_unwitnessed_cut(call).await?));
             }
-            Request::RaiseBar(call) => return Ok(wire::encode(&self.raise_bar(&caller, call).await?)),
+            Request::RaiseBar(call) => {
+                return Ok(wire::encode(&Box::pin(self.raise_bar(&caller, call)).await?));
+            }
             Request::RenewLease(call) => {
-                let (renewed, revision) = (self.renew(call).await?, self.leader.peek(quota::revision)?);
+                let (renewed, revision) =
+                    (Box::pin(self.renew(call)).await?, self.leader.peek(quota::revision)?);
                 return Ok(wire::encode(&renewed.map(|(position, recalls)| (position, recalls, revision))));
             }
             Request::ConfirmLease(call) => return Ok(wire::encode(&self.leases.confirm(call.0).await?)),
@@ -299,7 +305,7 @@ impl Service {
             Request::EndLease(call) => Change::EndLease(call),
             Request::Fence(Fence { file, groups }) => {
                 let groups = Vec::from_iter(groups.into_iter().map(|group| (file, group)));
-                return Ok(wire::encode(&self.cluster.fence(&groups).await?));
+                return Ok(wire::encode(&Box::pin(self.cluster.fence(&groups)).await?));
             }
             Request::DateLoss(call) => return Ok(wire::encode(&self.cluster.date_loss(call).await?)),
             Request::AwaitRecall(call) => {
@@ -313,12 +319,12 @@ impl Service {
             Request::AwaitNotices(call) => {
                 return Ok(wire::encode(&self.recalls.await_notices(call, &self.cluster).await?));
             }
-            Request::Exchange(call) => return self.exchange(asker, call).await,
+            Request::Exchange(call) => return Box::pin(self.exchange(asker, call)).await,
             Request::BeginWriting(call) => {
                 let (file, writer) = (call.file, Some(call.writer.lease));
                 let commit = self
                     .commit(Asker { caller: Credentials::ROOT, ..asker }, Change::BeginWriting(call.clone()));
-                let outcome = fencing.begin_writing(commit, call, actor).await?;
+                let outcome = Box::pin(fencing.begin_writing(commit, call, actor)).await?;
                 self.inode_leases.recall_unwritten(file, writer, false)?;
                 return self.inode_leases.await_unwritten(file, writer).await.map(|()| outcome);
             }
@@ -336,7 +342,7 @@ impl Service {
             }
             Request::ResumeRuns(call) => Change::ResumeRuns(call),
             Request::Revoke(call) => Change::Revoke(call),
-            Request::FenceWriters(call) => return fencing.fence_writers(id, call.0, actor).await,
+            Request::FenceWriters(call) => return Box::pin(fencing.fence_writers(id, call.0, actor)).await,
             Request::ResumeWriting(call) => {
                 // As for a retake, the client cannot renew the lease yet.
                 self.leases.prolong(call.lease).await?;
@@ -370,19 +376,19 @@ impl Service {
             Request::Link(call) => Change::Link(call),
             Request::Unlink(call) => Change::Unlink(call),
             Request::RemoveDirectory(call) => Change::RemoveDirectory(call),
-            Request::Move(call) => return Ok(wire::encode(&self.rename(asker, call).await?)),
-            Request::MakeLeased(call) => return self.make_leased(asker, call).await,
+            Request::Move(call) => return Ok(wire::encode(&Box::pin(self.rename(asker, call)).await?)),
+            Request::MakeLeased(call) => return Box::pin(self.make_leased(asker, call)).await,
             Request::AwaitAcknowledgements(call) => {
                 return Ok(wire::encode(&self.inode_leases.await_acknowledgements(call).await?));
             }
             Request::AwaitTurn(call) => return Ok(wire::encode(&self.inode_leases.await_turn(call).await?)),
-            Request::ExcludeWriters(call) => return fencing.exclude_writers(id, call).await,
+            Request::ExcludeWriters(call) => return Box::pin(fencing.exclude_writers(id, call)).await,
             Request::Run(call) if call.is_writer && self.merges.must_make_way(call.file) => {
                 return Ok(wire::encode(&Answer::<()>::Err(Refusal::TextBusy)));
             }
             Request::Run(call) if call.is_writer => Change::Run(call),
             Request::Run(call) => {
-                fencing.fence_for_program(call.file).await?;
+                Box::pin(fencing.fence_for_program(call.file)).await?;
                 Change::StartProgram(call)
             }
             Request::OpenLockFile(call) => Change::OpenLockFile(call),
@@ -480,7 +486,7 @@ impl Service {
             drop(admission);
             let _caller_is_gone = reply.send(moved);
         };
-        self.commit_then(asker, change, recall).await?;
+        Box::pin(self.commit_then(asker, change, recall)).await?;
         replied.await.map_err(|_| NotLeader)
     }
 
@@ -569,11 +575,11 @@ impl Service {
 
     async fn commit(&self, asker: Asker, change: Change) -> Result<Bytes, NotLeader> {
         let Some(sharing) = Sharing::of(&change) else {
-            return self.commit_then(asker, change, |_| ()).await;
+            return Box::pin(self.commit_then(asker, change, |_| ())).await;
         };
         let (leases, (tell, told)) = (self.inode_leases.clone(), oneshot::channel());
         let recall = move |outcome: &Bytes| _ = tell.send(sharing.recall(&leases, outcome));
-        let outcome = self.commit_then(asker, change, recall).await?;
+        let outcome = Box::pin(self.commit_then(asker, change, recall)).await?;
         if let Some((file, writer)) = told.await.map_err(|_| NotLeader)?? {
             self.inode_leases.await_unwritten(file, writer).await?;
         }
@@ -620,9 +626,10 @@ impl Service {
         let change = match (&change, &signature) {
             _ if may_be_late => Change::Raced,
             (_, Some(author))
-                if self
-                    .leader
-                    .peek(|tables| old_sessions::may_undo_takeover(tables, &change, &author.gaps))? =>
+                if !author.gaps.is_empty()
+                    && self
+                        .leader
+                        .peek(|tables| old_sessions::may_undo_takeover(tables, &change, &author.gaps))? =>
             {
                 Change::TakenOver
             }
@@ -634,8 +641,10 @@ impl Service {
             _ => change,
         };
         let ends_runs = match &signature {
-            Some(author) => self.leader.peek(|tables| super::runs::would_end_any(tables, author.actor))?,
-            None => false,
+            Some(author) if author.actor.is_in_job() => {
+                self.leader.peek(|tables| super::runs::would_end_any(tables, author.actor))?
+            }
+            _ => false,
         };
         let (can_open, stake) = (change.can_open(), change.stake_test());
         let may_permit = self.cluster.is_sure(cluster::Doubt::Opens)?;

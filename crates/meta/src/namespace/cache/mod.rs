@@ -136,7 +136,7 @@ impl Caches {
         let admission = self.admit(changer.as_ref(), &command.change)?;
         let subjects = admission.1.clone();
         if !subjects.is_empty()
-            && self.outlast_holders(&subjects).await?
+            && self.outlast_holders(&subjects).await
             && changer.is_some()
             && began.elapsed() > FRESH_FOR
         {
@@ -164,7 +164,7 @@ impl Caches {
     ) -> Result<Expectation, NotLeader> {
         let changer = self.reports.lock().get(&id).cloned();
         let admission = self.admit(changer.as_ref(), change)?;
-        self.outlast_holders(&admission.1).await?;
+        self.outlast_holders(&admission.1).await;
         admission.1.iter().for_each(|&inode| self.table.lock().begin_expecting(inode));
         Ok(Expectation(self.clone(), admission.1.clone()))
     }
@@ -180,12 +180,12 @@ impl Caches {
     }
 
     /// Returns whether it had to wait.
-    async fn outlast_holders(&self, subjects: &[FileId]) -> Result<bool, NotLeader> {
+    async fn outlast_holders(&self, subjects: &[FileId]) -> bool {
         // A client drops what it has from an earlier leader before it claims anything from this one.
         let mut has_waited =
             Instant::now() < self.earlier_terms_end && !sabotaged(Sabotage::ForgetCachesAtElection);
         if has_waited {
-            timeout_at(self.earlier_terms_end, self.inode_leases.await_claims()).await.unwrap_or(Ok(()))?;
+            let _terms_are_over = timeout_at(self.earlier_terms_end, self.inode_leases.await_claims()).await;
         }
         while !sabotaged(Sabotage::ChangeBeforeRecall) {
             let acknowledged = self.acknowledged.notified();
@@ -194,7 +194,7 @@ impl Caches {
             has_waited = true;
             let _term_is_over = timeout_at(end, acknowledged).await;
         }
-        Ok(has_waited)
+        has_waited
     }
 
     /// Has the holders of these inodes told their present atimes, with their next replies.
