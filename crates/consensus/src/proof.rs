@@ -252,6 +252,12 @@ impl Election {
                     _ = more_votes => continue,
                     outcome = poll(network, &members, still_holds) => outcome,
                 };
+                // A leader that is stopping votes for its heir and then goes, so it may miss the poll. Later votes make up for it.
+                let has_more = |now: &Tally| now.ayes.len() > tally.ayes.len();
+                let is_decided = |now: &Tally| has_more(now) || now.is_complete(&members);
+                if outcome.is_err() && tallies.wait_for(is_decided).await.is_ok_and(|now| has_more(&now)) {
+                    continue;
+                }
                 return outcome;
             }
             drop(timeout(WAIT_FOR_REPLIES / 4, tallies.changed()).await);
