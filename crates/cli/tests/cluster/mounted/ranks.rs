@@ -175,6 +175,7 @@ async fn as_root_ranks_that_wait_for_the_inodes_lock_share_an_ftruncate() {
         let (counts, _) = requests_in(&cluster, truncates).await;
         // A rank shares nothing that began before the mount had heard from it.
         assert!((1..RANKS as u64).contains(&counts.of(&["AwaitCut"])), "{counts:?}");
+        assert!(counts.of(&["Describe"]) < RANKS as u64, "{counts:?}");
         assert_eq!([&elsewhere, &file].map(|file| file.metadata().unwrap().len()), [size; 2]);
     }
     // Calls that follow one another share nothing.

@@ -4,9 +4,13 @@
 //! resize first has the kernel take a fresh size, for the sake of a `stat` that is already under way, and fails if it
 //! cannot. The mount hears of it in time, and with the inode's lock held: see [`super::rollbacks`]. A `stat` that comes
 //! later is answered only when the kept size is true. That goes on until the lock is known to have passed on.
+//!
+//! A node's ranks wait in line for that lock, and each refresh asks every server of the file. So a rank makes none if an earlier
+//! rank's began after its own call, and no program has been answered since. Every `stat` under way has then either found a size
+//! that is older than the kernel's, or has yet to be answered.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use fuser::INodeNo;
 use futures::FutureExt;
@@ -25,12 +29,31 @@ use crate::nodes::file_of;
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
 
 impl Files {
-    /// For the last request before a resize, which holds the inode's lock.
-    pub(crate) async fn prepare_resize(&self, caller: &Caller, node: INodeNo) -> Result<()> {
+    /// For the last request before a resize, which holds the inode's lock. The call had begun by `since`, if that is known.
+    pub(crate) async fn prepare_resize(
+        &self,
+        caller: &Caller,
+        node: INodeNo,
+        since: Option<Instant>,
+    ) -> Result<()> {
         self.turns.end(node);
-        if self.inodes.size(node, |size| size.note_lock(Some(Holder::Resize))).is_none() {
-            return Ok(());
+        let is_fresh = |size: &mut KernelSize| {
+            size.note_lock(Some(Holder::Resize));
+            since.is_some() && size.refreshed > since.max(size.last_shown)
+        };
+        match self.inodes.size(node, is_fresh) {
+            None => return Ok(()),
+            Some(true) => {}
+            Some(false) => self.refresh_before_resize(caller, node).await?,
         }
+        match self.inodes.size(node, KernelSize::must_fall) {
+            Some(true) => self.fall(caller.uid, node).await,
+            _ => Ok(()),
+        }
+    }
+
+    async fn refresh_before_resize(&self, caller: &Caller, node: INodeNo) -> Result<()> {
+        let began = Instant::now();
         let resized = self.reach(caller, node).await?;
         let refresh = move || resized.refresh_size();
         // The refresh is a call of the mount's own, with a whole deadline. This one may have used up its own in a queue.
@@ -40,10 +63,8 @@ impl Files {
                 _ => untold("a file's size before a resize")(error),
             },
         )?;
-        match self.inodes.size(node, KernelSize::must_fall) {
-            Some(true) => self.fall(caller.uid, node).await,
-            _ => Ok(()),
-        }
+        self.inodes.size(node, |size| size.refreshed = Some(began));
+        Ok(())
     }
 
     /// Holds up a `stat` that has found this size, for as long as the kernel might give it an older one.
@@ -53,6 +74,9 @@ impl Files {
         node: INodeNo,
         size: u64,
     ) -> Result<()> {
+        if !caller.is_ours() {
+            self.inodes.size(node, |size| size.last_shown = Some(Instant::now()));
+        }
         let is_resizing = || self.inodes.size(node, |size| size.is_resizing()) == Some(true);
         if !is_resizing() || !may_be_programs_stat(caller).await? {
             return Ok(());

@@ -88,7 +88,7 @@ impl Files {
         let is_file = self.inodes.size(node, |_| ()).is_some();
         match call.map(|call| call.number) {
             // This one probes under the inode's lock.
-            Some(libc::SYS_fallocate) => self.prepare_resize(caller, node).await?,
+            Some(libc::SYS_fallocate) => self.prepare_resize(caller, node, None).await?,
             Some(
                 libc::SYS_copy_file_range | libc::SYS_getxattr | libc::SYS_lgetxattr | libc::SYS_fgetxattr,
             ) => {}
@@ -109,11 +109,16 @@ impl Files {
     /// If this fails, so does the change that follows.
     pub(crate) async fn note_removal_of_capabilities(&self, caller: &Caller, node: INodeNo) -> Result<()> {
         self.inodes.withdraw_announcement(node);
-        self.prepare_resize(caller, node).await?;
-        if let Some((Step::Probed(probed, begun), _)) = caller.previous
-            && probed == node
-            && is_removal_by_kernel(caller).await
-        {
+        let probed = match caller.previous {
+            Some((Step::Probed(probed, begun), _))
+                if probed == node && is_removal_by_kernel(caller).await =>
+            {
+                Some(begun)
+            }
+            _ => None,
+        };
+        self.prepare_resize(caller, node, probed.flatten()).await?;
+        if let Some(begun) = probed {
             self.trails.leave(caller, Step::Announced(node, begun));
         } else if !can_trace_everyone() && self.inodes.is_open(node) {
             let _already_logged = self.announce_by_size(caller, node).await;

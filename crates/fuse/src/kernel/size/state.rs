@@ -103,6 +103,10 @@ pub(crate) struct KernelSize {
     pub is_lock_awaited: bool,
     /// Whether a program has ever prepared to resize the file.
     pub was_resized: bool,
+    /// When the last refresh for a resize began, and when a program's request for attributes was last about to be answered.
+    /// See [`super::resizes`].
+    pub refreshed: Option<Instant>,
+    pub last_shown: Option<Instant>,
     /// Whether replies are to leave the kernel with the far size.
     is_far: bool,
     may_be_far: bool,
