@@ -37,6 +37,10 @@ struct stripeline_layout {
     uint32_t groups;
 };
 
+/* A flag for stripeline_open. Writes may then return before they are on disk, as those of write(2) do on a mount with
+ * --write-behind. Every reader still sees them. Check the result of stripeline_fsync or stripeline_close. */
+#define STRIPELINE_WRITE_BEHIND (1 << 30)
+
 /* The flags and the mode are those of open(2), except that O_APPEND gives EINVAL. */
 stripeline_file *stripeline_open(const char *path, int flags, mode_t mode);
 
@@ -54,7 +58,8 @@ ssize_t stripeline_pwrite(stripeline_file *file, const void *buffer, size_t leng
 ssize_t stripeline_read_ranges(stripeline_file *file, struct stripeline_range *ranges, size_t count);
 ssize_t stripeline_write_ranges(stripeline_file *file, struct stripeline_range *ranges, size_t count);
 
-/* Writes through this API need no sync, even to a buffered file. It covers this node's other writes to the file. */
+/* Without STRIPELINE_WRITE_BEHIND, writes through this API need no sync, even to a buffered file.
+ * It covers this node's other writes to the file. */
 int stripeline_fsync(stripeline_file *file);
 
 /* The size covers every write that has returned, on any node. */

@@ -9,7 +9,6 @@
 mod ranges;
 
 use std::ffi::{CStr, c_char, c_int, c_void};
-use std::fs::File;
 use std::os::fd::{AsFd, IntoRawFd};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::{io, ptr, slice};
@@ -19,6 +18,16 @@ use libc::{mode_t, ssize_t};
 use ranges::Range;
 use rustix::fs::{Mode, OFlags, SeekFrom};
 use rustix::io::Errno;
+
+/// `STRIPELINE_WRITE_BEHIND`. Linux has no such flag.
+const WRITE_BEHIND: c_int = 1 << 30;
+
+/// `stripeline_file`.
+pub struct File {
+    descriptor: std::fs::File,
+    /// Whether its writes may return before they are on disk.
+    writes_behind: bool,
+}
 
 /// `struct stripeline_layout`.
 #[repr(C)]
@@ -33,20 +42,21 @@ pub struct Layout {
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn stripeline_open(path: *const c_char, flags: c_int, mode: mode_t) -> *mut File {
     answer(ptr::null_mut(), || {
-        let flags = OFlags::from_bits_retain(flags as u32) | OFlags::CLOEXEC;
+        let writes_behind = flags & WRITE_BEHIND != 0;
+        let flags = OFlags::from_bits_retain((flags & !WRITE_BEHIND) as u32) | OFlags::CLOEXEC;
         if path.is_null() || flags.contains(OFlags::APPEND) {
             return Err(Errno::INVAL.into());
         }
         // SAFETY: the caller gives a C string.
         let opened = rustix::fs::open(unsafe { CStr::from_ptr(path) }, flags, Mode::from_raw_mode(mode))?;
-        Ok(Box::into_raw(Box::new(opened.into())))
+        Ok(Box::into_raw(Box::new(File { descriptor: opened.into(), writes_behind })))
     })
 }
 
 #[unsafe(no_mangle)]
 pub extern "C" fn stripeline_close(file: Option<Box<File>>) -> c_int {
     answer(-1, || {
-        let fd = file.ok_or(Errno::BADF)?.into_raw_fd();
+        let fd = file.ok_or(Errno::BADF)?.descriptor.into_raw_fd();
         // SAFETY: the descriptor was ours, and is not used again.
         if unsafe { libc::close(fd) } == 0 { Ok(0) } else { Err(io::Error::last_os_error()) }
     })
@@ -81,7 +91,9 @@ pub unsafe extern "C" fn stripeline_read_ranges(
     count: usize,
 ) -> ssize_t {
     // SAFETY: the caller answers for the ranges and their buffers.
-    on(file, -1, |file| unsafe { ranges::transfer(file, Right::Read, list(ranges, count)?) })
+    on(file, -1, |file| unsafe {
+        ranges::transfer(&file.descriptor, (Right::Read, false), list(ranges, count)?)
+    })
 }
 
 #[unsafe(no_mangle)]
@@ -91,29 +103,31 @@ pub unsafe extern "C" fn stripeline_write_ranges(
     count: usize,
 ) -> ssize_t {
     // SAFETY: the caller answers for the ranges and their buffers.
-    on(file, -1, |file| unsafe { ranges::transfer(file, Right::Write, list(ranges, count)?) })
+    on(file, -1, |file| unsafe {
+        ranges::transfer(&file.descriptor, (Right::Write, file.writes_behind), list(ranges, count)?)
+    })
 }
 
 #[unsafe(no_mangle)]
 pub extern "C" fn stripeline_fsync(file: Option<&File>) -> c_int {
-    on(file, -1, |file| file.sync_all().map(|()| 0))
+    on(file, -1, |file| file.descriptor.sync_all().map(|()| 0))
 }
 
 #[unsafe(no_mangle)]
 pub extern "C" fn stripeline_size(file: Option<&File>) -> i64 {
-    on(file, -1, |file| Ok(rustix::fs::seek(file, SeekFrom::End(0))? as i64))
+    on(file, -1, |file| Ok(rustix::fs::seek(&file.descriptor, SeekFrom::End(0))? as i64))
 }
 
 #[unsafe(no_mangle)]
 pub extern "C" fn stripeline_truncate(file: Option<&File>, size: u64) -> c_int {
-    on(file, -1, |file| Ok(rustix::fs::ftruncate(file, size).map(|()| 0)?))
+    on(file, -1, |file| Ok(rustix::fs::ftruncate(&file.descriptor, size).map(|()| 0)?))
 }
 
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn stripeline_layout(file: Option<&File>, out: *mut Layout) -> c_int {
     on(file, -1, |file| {
         let out = ptr::NonNull::new(out).ok_or(Errno::FAULT)?;
-        let found = bypass::layout_of(file.as_fd()).ok_or(Errno::NOTTY)?;
+        let found = bypass::layout_of(file.descriptor.as_fd()).ok_or(Errno::NOTTY)?;
         let layout = Layout {
             data_columns: found.code.k() as u32,
             parity_columns: found.code.losses() as u32,

@@ -26,12 +26,16 @@ impl Range {
 ///
 /// # Safety
 /// Each range's buffer must be there to be read, or for a read to be written.
-pub(crate) unsafe fn transfer(file: &File, right: Right, ranges: &mut [Range]) -> io::Result<isize> {
+pub(crate) unsafe fn transfer(
+    file: &File,
+    (right, may_return_early): (Right, bool),
+    ranges: &mut [Range],
+) -> io::Result<isize> {
     let extents = Vec::from_iter(ranges.iter().map(|range| range.extent));
     check(&extents)?;
     let signals = HeldSignals::hold();
     let bytes = extents.iter().map(|extent| extent.len as u64).sum();
-    let call = Transfer { right, bytes, is_at_position: false };
+    let call = Transfer { right, bytes, is_at_position: false, may_return_early };
     let direct = bypass::delegate(file.as_fd(), call, &signals, |shortcut| {
         // SAFETY: the caller's promise.
         Some(unsafe { shortcut.transfer(&extents) })
@@ -42,7 +46,7 @@ pub(crate) unsafe fn transfer(file: &File, right: Right, ranges: &mut [Range]) -
         signals.release();
         for range in ranges.iter_mut() {
             // SAFETY: the caller's promise.
-            range.done = unsafe { through_kernel(file, right, range.extent) }?;
+            range.done = unsafe { through_kernel(file, call, range.extent) }?;
         }
     }
     Ok(ranges.iter().map(|range| range.done as isize).sum())
@@ -58,14 +62,17 @@ fn check(extents: &[Extent]) -> io::Result<()> {
 
 unsafe fn through_kernel(
     file: &File,
-    right: Right,
+    call: Transfer,
     extent @ Extent { offset, base, len }: Extent,
 ) -> io::Result<usize> {
     // SAFETY: the caller's promise.
     unsafe {
-        match right {
+        match call.right {
             _ if len == 0 => Ok(0),
             Right::Read => read_fully(file, slice::from_raw_parts_mut(base, len), offset),
+            Right::Write if call.may_return_early => {
+                file.write_all_at(slice::from_raw_parts(base, len), offset).map(|()| len)
+            }
             Right::Write => bypass::write_durably(file.as_fd(), extent).map(|()| len),
         }
     }

@@ -32,7 +32,7 @@ use tokio::sync::{OwnedRwLockWriteGuard, RwLock};
 use tokio::time::{Instant, timeout_at};
 
 use crate::changes::Moment;
-use crate::claims_met::ClaimsMet;
+use crate::claims_met::{ClaimsMet, LiveClaims};
 use crate::fan_out::StatCount;
 use crate::guard::{Change, Guard};
 use crate::holders::Holders;
@@ -168,9 +168,8 @@ struct Surveyed {
     stored: Outline,
     /// See [`Measure::allocated`].
     allocated: Option<u64>,
-    /// How far lost claims reach, if that is further. They may have writes that had returned, so the size must cover them. But
-    /// they may yet be released, so that size is never remembered.
-    lost: Option<Reach>,
+    /// How far open claims take the size, if that is further: see [`Servers::survey_past_claims`]. It is never remembered.
+    claimed: Option<Reach>,
 }
 
 /// How a survey reaches the groups.
@@ -837,8 +836,8 @@ impl File {
     /// The size. The watch is told of every later write and truncate.
     pub async fn size_under(&self, watch: &Watch) -> Result<u64> {
         let asking = READER.scope(self.user, self.ask_groups(Route::Direct, Some(watch), None));
-        let (outline, lost) = self.servers().in_time(asking).await?;
-        Ok(lost.unwrap_or(outline.reach).end)
+        let (outline, claimed) = self.servers().in_time(asking).await?;
+        Ok(claimed.unwrap_or(outline.reach).end)
     }
 
     fn pipeline(&self, call_end: u64) -> usize {
@@ -1075,19 +1074,21 @@ impl File {
             let watch = self.shared.end_watch.lock().upgrade();
             let counts = matches!(route, Route::ByProxy) && *uncountable_in.lock() != Some(self.learnt().0);
             let count = counts.then(StatCount::default);
-            let (outline, lost) = self.ask_groups(route, watch.as_deref(), count.as_ref()).await?;
+            let (outline, claimed) = self.ask_groups(route, watch.as_deref(), count.as_ref()).await?;
             let allocated = count.and_then(|count| count.total(&layout.groups_within(outline.width)));
             if counts && allocated.is_none() {
                 *uncountable_in.lock() = Some(outline.generation);
             }
-            Ok(Surveyed { stored: outline, allocated, lost })
+            Ok(Surveyed { stored: outline, allocated, claimed })
         });
-        let Surveyed { stored: outline, allocated, lost } =
+        let Surveyed { stored: outline, allocated, claimed } =
             servers.in_time(surveys[route as usize].share(asking)).await?;
         self.check_layout().await?;
         self.note_size(outline.into());
         servers.rewinds().note(self.id(), outline.reach.generation, outline.written, servers.now());
-        Ok((Outline { reach: lost.unwrap_or(outline.reach), ..outline }, allocated))
+        // Buffered bytes are not counted, and `tar -S` or `cp` would take a file with too few blocks for a sparse one.
+        let allocated = allocated.filter(|_| claimed.is_none());
+        Ok((Outline { reach: claimed.unwrap_or(outline.reach), ..outline }, allocated))
     }
 
     /// See [`Servers::survey_past_claims`].
@@ -1098,9 +1099,11 @@ impl File {
         count: Option<&StatCount>,
     ) -> Result<(Outline, Option<Reach>)> {
         let claims = ClaimsMet::default();
-        self.servers()
-            .survey_past_claims(&claims, || self.ask_within_width(route, watch, count, &claims))
-            .await
+        let is_stat = matches!((route, watch), (Route::ByProxy, None));
+        let live = if is_stat { LiveClaims::AreAskedAbout } else { LiveClaims::AreRecalled };
+        let ask = || self.ask_within_width(route, watch, count, &claims);
+        let (outline, beyond) = self.servers().survey_past_claims((&claims, live), ask).await?;
+        Ok((outline, beyond.max(claims.reach_by_proxy()).filter(|&beyond| beyond > outline.reach)))
     }
 
     /// Asks the groups within the file's width, until the first names no greater one.
@@ -1143,7 +1146,10 @@ impl File {
         let Shared { servers, id, .. } = &*self.shared;
         if matches!((route, watch), (Route::ByProxy, None)) && groups.len() > servers.options().proxy_above {
             match servers.outline_by_proxy(*id, groups).await {
-                Some(outline) => return Ok(outline),
+                Some((outline, beyond)) => {
+                    claims.note_reach_by_proxy(beyond);
+                    return Ok(outline);
+                }
                 None => tracing::debug!(rare = Cue::NoProxyAnswered.text(), file = %id),
             }
         }

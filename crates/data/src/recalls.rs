@@ -1,19 +1,20 @@
-//! What a reader or a `stat` does when it meets a [claim](protocol::claim): it has the holder told, and looks again.
+//! What a reader or a `stat` does when it meets a [claim](protocol::claim): it has the holder told or asked, and looks again.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::StreamExt;
-use futures::future::join_all;
+use futures::future::{join_all, ready};
 use futures::stream::FuturesUnordered;
 use protocol::quorum::read_quorum;
 use protocol::size::{Outline, Reach};
-use protocol::store::Recall;
+use protocol::store::{AskHolder, Recall};
+use protocol::watch::SERVER_TERM;
 use protocol::{GroupId, Header, Sabotage, sabotaged};
 use tokio::time::{Instant, timeout_at};
 
-use crate::claims_met::ClaimsMet;
+use crate::claims_met::{ClaimsMet, LiveClaims};
 use crate::round::Attempts;
 use crate::{Result, Servers};
 
@@ -27,15 +28,15 @@ impl Servers {
     /// Has a claim's holder told to flush and release it, and does not wait for that. Returns whether the claim is lost.
     pub(crate) async fn recall(&self, group: GroupId, claim: &Header) -> bool {
         let Some(has_holder) = self.find_holder(group, claim).await else { return false };
-        let silence = self.silent_holders().note(claim.version, has_holder);
+        let silence = self.silent_holders().note(claim, has_holder);
         silence.is_some_and(|silence| silence >= self.fit_to_deadline(HOLDER_SILENCE_MAX))
     }
 
     /// Sends the recall. Returns whether any member has a session with the holder. `None` if too few answer.
     async fn find_holder(&self, group: GroupId, claim: &Header) -> Option<bool> {
         let (roster, deadline) = (self.roster(group).ok()?, Instant::now() + RECALL_TIMEOUT);
-        let range = claim.chunk() + u64::from(claim.range().start)..claim.end();
-        let (recall, code) = (Recall { file: claim.file, range, is_probe: false }, roster.group.code);
+        let (recall, code) =
+            (Recall { file: claim.file, range: claim.in_file(), is_probe: false }, roster.group.code);
         let ask = |seat| roster.peer(seat).call(recall.clone(), Bytes::new());
         let (mut replies, mut denials) = (FuturesUnordered::from_iter(code.core().seats().map(ask)), 0);
         while let Ok(Some(reply)) = timeout_at(deadline, replies.next()).await {
@@ -51,25 +52,51 @@ impl Servers {
         (denials >= read_quorum(code.core())).then_some(false)
     }
 
-    /// Repeats a survey until no claim that its first run met is open past the stored end, except lost ones. Returns the last
-    /// outline, and how far those lost claims reach. Later claims have no write that had returned when the caller asked.
+    /// Where the writes that a claim's holder has accepted under it end. `None` if no holder answers.
+    async fn ask_holder(&self, group: GroupId, claim: &Header) -> Option<u64> {
+        let roster = self.roster(group).ok()?;
+        let question = AskHolder { file: claim.file, range: claim.in_file(), claim: claim.version };
+        let ask = |seat| roster.peer(seat).call(question.clone(), Bytes::new());
+        let replies = FuturesUnordered::from_iter(roster.group.code.core().seats().map(ask));
+        let mut answers = replies.filter_map(|reply| ready(reply.ok().and_then(|(end, _)| end)));
+        let deadline = Instant::now() + self.fit_to_deadline(SERVER_TERM);
+        let answer = timeout_at(deadline, answers.next()).await.ok()?;
+        self.host().detach(async move { _ = timeout_at(deadline, answers.count()).await });
+        answer
+    }
+
+    /// Repeats a survey until each claim that its first run met past the stored end is closed, lost, or answered for. Later
+    /// claims have no write that had returned when the caller asked.
+    ///
+    /// Returns the last outline, and how far the size reaches beyond it: to the end of a lost claim, or of the writes that a
+    /// holder has answered for. That part may yet be released, so it must not be remembered.
     pub(crate) async fn survey_past_claims<F: Future<Output = Result<Outline>>>(
         &self,
-        met: &ClaimsMet,
+        (met, live): (&ClaimsMet, LiveClaims),
         survey: impl Fn() -> F,
     ) -> Result<(Outline, Option<Reach>)> {
-        let (mut attempts, mut first_look) = (Attempts::default(), None);
+        let (mut attempts, mut awaited, mut answered) = (Attempts::default(), None, None);
         loop {
             let outline = survey().await?;
             let mut open = met.take_beyond(outline.reach);
-            let named =
-                first_look.get_or_insert_with(|| BTreeSet::from_iter(open.iter().map(|it| it.1.version)));
+            let may_ask = live == LiveClaims::AreAskedAbout && awaited.is_none();
+            let awaited =
+                awaited.get_or_insert_with(|| BTreeSet::from_iter(open.iter().map(|it| it.1.version)));
+            if may_ask {
+                let ends =
+                    join_all(open.iter().map(|(group, claim, _)| self.ask_holder(*group, claim))).await;
+                for (claim, end) in open.iter().zip(ends).filter_map(|(it, end)| Some((it.1.version, end?))) {
+                    awaited.remove(&claim);
+                    answered = answered.max((end > 0).then_some(Reach { generation: claim.generation, end }));
+                }
+            }
             open.retain(|(_, claim, _)| {
-                named.contains(&claim.version) && !sabotaged(Sabotage::SizeWithoutClaims)
+                awaited.contains(&claim.version) && !sabotaged(Sabotage::SizeWithoutClaims)
             });
             let are_lost = join_all(open.iter().map(|(group, claim, _)| self.recall(*group, claim))).await;
             if are_lost.into_iter().all(|is_lost| is_lost) {
-                return Ok((outline, open.into_iter().map(|(.., end)| end).max()));
+                let beyond = open.into_iter().map(|(.., end)| end).max().max(answered);
+                return Ok((outline, beyond.filter(|&beyond| beyond > outline.reach)));
             }
             attempts.pause(self).await;
         }

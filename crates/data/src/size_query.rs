@@ -17,13 +17,13 @@ use host::Host;
 use layout::GroupId;
 use parking_lot::Mutex;
 use protocol::FileId;
-use protocol::size::Outline;
+use protocol::size::{Outline, Reach};
 use protocol::store::Survey;
 use tokio::sync::watch;
 use tokio::time::timeout;
 use transport::ClusterKey;
 
-use crate::claims_met::ClaimsMet;
+use crate::claims_met::{ClaimsMet, LiveClaims};
 use crate::{Error, Options, Result, Servers};
 use link::MetaLink;
 use link::deadline::timeout_awake;
@@ -33,9 +33,12 @@ const PROXIES: usize = 2;
 /// How long a proxy tries, and the longest that a client waits for one before it asks the groups itself.
 const PATIENCE: Duration = Duration::from_secs(5);
 
+/// An outline, and how far open claims take the size beyond it: see [`Servers::survey_past_claims`].
+type Sizing = (Outline, Option<Reach>);
+
 /// The surveys of one file, one at a time.
 #[derive(Default)]
-pub(crate) struct Surveys<T = Outline> {
+pub(crate) struct Surveys<T = Sizing> {
     begun: AtomicU64,
     turn: tokio::sync::Mutex<()>,
     /// The last one's number and result. All who wait for it hear at once, and not as the turn passes down the line.
@@ -60,7 +63,7 @@ impl<T: Copy> Surveys<T> {
 
 impl Servers {
     /// What a file's groups know of its size. Its first group comes first. `None` if no proxy tells in time.
-    pub(crate) async fn outline_by_proxy(&self, file: FileId, groups: &[GroupId]) -> Option<Outline> {
+    pub(crate) async fn outline_by_proxy(&self, file: FileId, groups: &[GroupId]) -> Option<Sizing> {
         // A proxy would not tell this client that a suspicion has ended.
         (!self.suspects_size(groups, file, Default::default())).then_some(())?;
         let roster = self.roster(*groups.first()?).ok()?;
@@ -89,20 +92,18 @@ impl Proxy {
     }
 
     /// What these groups know of the file's size, at some time after this is called.
-    pub async fn survey(&self, wanted: Survey) -> Result<Outline> {
+    pub async fn survey(&self, wanted: Survey) -> Result<Sizing> {
         let Survey { file, groups } = &wanted;
         let survey = async {
             tracing::debug!(rare = Cue::SurveyByAProxy.text(), %file);
             self.servers.fetch_unknown(&self.meta, groups).await?;
             let claims = ClaimsMet::default();
             let ask = || self.servers.outline_under(*file, groups, None, None, &claims);
-            let (outline, None) = self.servers.survey_past_claims(&claims, ask).await? else {
-                // An outline cannot say that a size is provisional, so the client must ask the groups itself.
-                return Err(Error::Unavailable);
-            };
+            let (outline, beyond) =
+                self.servers.survey_past_claims((&claims, LiveClaims::AreAskedAbout), ask).await?;
             // The client must then ask the groups itself, and so hear of their suspicion.
             let is_suspect = self.servers.suspects_size(groups, *file, outline.reach.generation);
-            if is_suspect { Err(Error::Suspect(outline.reach.end)) } else { Ok(outline) }
+            if is_suspect { Err(Error::Suspect(outline.reach.end)) } else { Ok((outline, beyond)) }
         };
         timeout_awake(PATIENCE, self.surveys_for(&wanted).share(survey))
             .await

@@ -21,7 +21,7 @@ use protocol::watch::{
     DROP_TIME_MAX, HolderId, Kind, Notice, OwnWrites, RENEWAL_WAIT, Renew, SERVER_TERM, WATCHER_TERM, Wanted,
     WatchId,
 };
-use protocol::{FileId, GroupId, Header, ServerId};
+use protocol::{FileId, GroupId, Header, ServerId, Version};
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout, timeout_at};
 
@@ -34,6 +34,11 @@ pub use protocol::watch::Cause;
 pub trait Cache: Send + Sync {
     /// Drops a range, with whatever the reads that are under way will give of it. It must go on if the result is dropped.
     fn evict(self: Arc<Self>, range: Range<u64>, cause: Cause) -> BoxFuture<'static, ()>;
+
+    /// If it holds this claim, where the writes that it has accepted under it end: see [`protocol::store::AskHolder`].
+    fn accepted_until(&self, _claim: Version) -> Option<u64> {
+        None
+    }
 }
 
 /// The watches of one client.
@@ -58,6 +63,7 @@ struct Session {
     has_begun: watch::Receiver<bool>,
     watches: BTreeMap<WatchId, Asker>,
     ended: Vec<WatchId>,
+    answers: Vec<(Version, u64)>,
     term: SessionTerm,
 }
 
@@ -157,6 +163,7 @@ impl Watcher {
                         is_first: !*begun.borrow(),
                         has_dropped: dropping.is_none(),
                         ended,
+                        answers: std::mem::take(&mut session.get_mut().answers),
                     }
                 }
                 Entry::Vacant(_) => unreachable!("only this task ends the session"),
@@ -210,10 +217,13 @@ impl Watcher {
         let mut due = Vec::new();
         if let Some(session) = self.0.lock().sessions.get_mut(&key) {
             for Notice { watch, range, cause } in notices {
-                match session.watches.get(&watch) {
-                    Some(asker) => due.push((asker.cache.clone(), range, cause)),
+                match (session.watches.get(&watch), cause) {
+                    (Some(asker), Cause::Asked(claim)) => {
+                        session.answers.extend(asker.cache.accepted_until(claim).map(|end| (claim, end)))
+                    }
+                    (Some(asker), _) => due.push((asker.cache.clone(), range, cause)),
                     // Its last lookup may have come after its end.
-                    None => session.ended.push(watch),
+                    (None, _) => session.ended.push(watch),
                 }
             }
         }
@@ -318,7 +328,14 @@ impl Watching<'_> {
         let session = state.sessions.entry(key).or_insert_with(|| {
             let (id, (begun, has_begun)) = (HolderId(servers.host().random()), watch::channel(false));
             servers.host().detach(watcher.clone().keep(servers.host().clone(), key, peer.clone(), id, begun));
-            Session { id, has_begun, watches: BTreeMap::new(), ended: Vec::new(), term: Arc::default() }
+            Session {
+                id,
+                has_begun,
+                watches: BTreeMap::new(),
+                ended: Vec::new(),
+                answers: Vec::new(),
+                term: Arc::default(),
+            }
         });
         session
             .watches

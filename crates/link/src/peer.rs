@@ -229,7 +229,10 @@ impl Peer {
         if matches!(request, Request::Reserve(_) | Request::Prime(_)) && self.window.is_busy() {
             return &self.bypass;
         }
-        if matches!(request, Request::ReadClock(_) | Request::Renew(_) | Request::Vouch(_)) {
+        if matches!(
+            request,
+            Request::ReadClock(_) | Request::Renew(_) | Request::AskHolder(_) | Request::Vouch(_)
+        ) {
             return &self.bypass;
         }
         let is_about_size =

@@ -110,7 +110,8 @@ unsafe fn take_shortcut(
         At::Offset(offset) => Some(offset.try_into().ok()?),
         At::Position => None,
     };
-    let (call, parts) = (Transfer { right, bytes: len, is_at_position: start.is_none() }, Parts(parts));
+    let (is_at_position, may_return_early) = (start.is_none(), right == Right::Write);
+    let (call, parts) = (Transfer { right, bytes: len, is_at_position, may_return_early }, Parts(parts));
     // SAFETY: the caller's promise.
     delegate(file, call, signals, |shortcut| unsafe { shortcut.transfer_from(start, &parts.extents(len)) })
 }

@@ -47,7 +47,7 @@ fn copy(target: &File, source: &File, start: Option<u64>, len: u64, signals: &He
     let seen = source.metadata().ok().filter(|it| it.is_file() && identity(it) != own)?;
     let bytes = Some(len.min(CALL_MAX).min(seen.len().saturating_sub(first_of(source)?)))
         .filter(|&len| len >= COPY_MIN)?;
-    let call = Transfer { right: Right::Write, bytes, is_at_position: true };
+    let call = Transfer { right: Right::Write, bytes, is_at_position: true, may_return_early: false };
     bypass::delegate(target.as_fd(), call, signals, |shortcut| {
         let mut source = File::from(shortcut.copy_descriptor(source.as_raw_fd())?);
         source.metadata().ok().filter(|it| identity(it) == identity(&seen))?;

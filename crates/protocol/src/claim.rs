@@ -6,7 +6,8 @@
 //!
 //! | Who meets open bytes | What happens |
 //! |---|---|
-//! | A read, or a `stat` if they lie past the end | It sends a [`crate::store::Recall`] and looks again. If the holder is gone, the claim is *lost*: the read fails, and the size covers the claim. |
+//! | A read | It sends a [`crate::store::Recall`] and looks again. If the holder is gone, the claim is *lost*, and the read fails. |
+//! | A `stat`, if they lie past the end | It [asks the holder](crate::store::AskHolder) how far it has written. If the claim is lost, the size covers all of it. |
 //! | A write | It is staged, and goes above the claim. Its first round waits until the holder accepts no more writes there. |
 //! | A truncate or a fence | It waits in the same way. |
 //! | A compaction | It gives up. |
@@ -41,6 +42,11 @@ impl Version {
 }
 
 impl Header {
+    /// The file offsets of its range.
+    pub fn in_file(&self) -> std::ops::Range<u64> {
+        self.chunk() + u64::from(self.range().start)..self.end()
+    }
+
     /// Its terms, if it is a claim.
     pub fn claim_terms(&self) -> Option<ClaimTerms> {
         if let RecordKind::Claim(terms) = self.kind { Some(terms) } else { None }

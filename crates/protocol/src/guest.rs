@@ -103,6 +103,7 @@ impl Need {
             | Request::AskRoom(_) => Self::Nothing,
             Request::Measure(call) => Self::Any(call.file),
             Request::Recall(call) => Self::Any(call.file),
+            Request::AskHolder(call) => Self::Any(call.file),
             Request::Decide(call) => Self::Any(call.header.file),
             Request::Lookup(call) if call.floor.is_none() => Self::Right(call.file, Right::Read),
             Request::Fetch(call) if call.priority == Client => Self::Right(call.header.file, Right::Read),
@@ -152,6 +153,8 @@ pub struct Transfer {
     pub bytes: u64,
     /// Whether it is at the file position. It then gets no pass if the mount could not make a [`Shift`].
     pub is_at_position: bool,
+    /// Whether it is a write that need not be on disk when it returns. A mount that writes behind then takes it itself.
+    pub may_return_early: bool,
 }
 
 /// What a guest asks of its mount, about the descriptor that it asks through.

@@ -95,7 +95,9 @@ pub struct ClaimTerms {
     pub token: FencingToken,
     /// The file offset that its stream had reached when the claim was made. A stream leaves no gap, so a hole between here
     /// and the claim proves that the claim has no write.
-    pub anchor: u64,
+    ///
+    /// `None` if the claim is *certain*: it is no forecast, but has just the bytes of a call. No successor releases it.
+    pub anchor: Option<u64>,
 }
 
 /// No header is decoded whose geometry could make arithmetic overflow, in a request, a reply or a table.

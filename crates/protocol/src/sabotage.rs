@@ -54,6 +54,24 @@ rules! {
     ReadClaimAsHole,
     /// A size leaves out the claims past the stored end.
     SizeWithoutClaims,
+    /// A holder tells a `stat` that it has accepted no write.
+    HideAcceptedWrites,
+    /// A member grants a claim on bytes that have been written.
+    ClaimOverData,
+    /// A stream that ends drops the record that it was filling, and releases those bytes.
+    ReleaseAcceptedWrites,
+    /// A flush takes a version above the writes that came after its claim.
+    FlushOverLaterWrites,
+    /// The service lets a file be renamed or linked without having its claims closed.
+    RenameOverClaims,
+    /// A rerun leaves the lost claims that follow its writes.
+    LeaveLostStreams,
+    /// A member grants a claim whose flush it has no room for.
+    ClaimWithoutRoom,
+    /// A member holds a flush back under a truncate's bar.
+    FlushUnderBar,
+    /// `syncfs` does not wait for streams.
+    SyncAllWithoutStreams,
     /// A writer releases a lost claim although it had the file open beside the holder.
     ReleaseForNeighbour,
     /// A member stores a write while a truncate's bar stands.

@@ -49,7 +49,7 @@ crate::calls! {
         Discard => (),
         ListChunks => Chunks,
         CountStored => (u64, Option<u64>, layout::Width),
-        Survey => Outline,
+        Survey => (Outline, Option<Reach>),
         CheckSettled => Vec<Answer<Settlement>>,
         Deliver => Vec<Answer<Noted>>,
         FindCut => Vec<Answer<Option<Truncation>>>,
@@ -75,6 +75,7 @@ crate::calls! {
         Quiesce => bool,
         Reserve => Vacancy,
         Recall => bool,
+        AskHolder => Option<u64>,
     }
 }
 
@@ -400,6 +401,18 @@ pub struct Recall {
     pub is_probe: bool,
 }
 
+/// Has a member ask a claim's holder where the writes that it has accepted under the claim end. That is zero if there are none.
+/// The holder's stream goes on. The reply is `None` if no holder answers within a session's term.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AskHolder {
+    /// The claim's file.
+    pub file: FileId,
+    /// Its offsets.
+    pub range: Range<u64>,
+    /// Its version.
+    pub claim: Version,
+}
+
 /// Ends a watcher's session. It has dropped the bytes.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Release(pub HolderId);
@@ -539,7 +552,8 @@ impl Measure {
     }
 }
 
-/// Has a server measure a file in all these groups, whether or not it is in them.
+/// Has a server measure a file in all these groups, whether or not it is in them. The reply also says how far open claims take
+/// the size beyond the stored end, if they do.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Survey {
     /// The file.

@@ -155,6 +155,8 @@ pub struct Renew {
     pub has_dropped: bool,
     /// Watches that are no longer needed.
     pub ended: Vec<WatchId>,
+    /// For each [`Cause::Asked`] among the last notices that named one of its claims, where its writes there end.
+    pub answers: Vec<(Version, u64)>,
 }
 
 /// Tells a watcher of bytes that may have changed.
@@ -179,4 +181,6 @@ pub enum Cause {
     Growth,
     /// A server will no longer tell of changes. No server sends this.
     Lapse,
+    /// Nothing has changed, and no cache is told. See [`crate::store::AskHolder`].
+    Asked(Version),
 }

@@ -1,7 +1,7 @@
 //! The first round of a [claim](protocol::claim). The claim's record then comes as any other write does.
 
-use protocol::At;
 use protocol::store::{Answer, Kept, Refusal, Reserve, Vacancy};
+use protocol::{At, Sabotage, sabotaged};
 
 use crate::server::Server;
 
@@ -22,7 +22,8 @@ impl Server {
             }
             let (ack, range) = (member.first_ack(shard, &header, Kept::Nothing)?, header.range());
             let each = u64::from(range.end).div_ceil(member.group.code.k() as u64);
-            let has_room = room > ROOM_MARGIN * each * (self.watches.lock().claims_max() as u64 + 1);
+            let has_room = room > ROOM_MARGIN * each * (self.watches.lock().claims_max() as u64 + 1)
+                || sabotaged(Sabotage::ClaimWithoutRoom);
             let end = match has_room && !shard.is_barred(header.file)? {
                 true => shard
                     .vacant_until(&header)?

@@ -279,6 +279,7 @@ impl Server {
             Request::TellWatchers(call) => async move { reply(Ok(self.tell_watchers(call).await)) }.boxed(),
             Request::Reserve(call) => ready(reply(self.reserve(call))).boxed(),
             Request::Recall(call) => ready(reply(Ok(self.watches.lock().recall_claims(call)))).boxed(),
+            Request::AskHolder(call) => async move { reply(Ok(self.ask_holder(call).await)) }.boxed(),
             Request::Renew(call) => async move { reply(self.renew(call).await) }.boxed(),
             // At once, so that a write behind it does not find the leases.
             Request::Release(Release(holder)) => {

@@ -256,7 +256,8 @@ impl Server {
             return Err(Refusal::Fenced(token).into());
         }
         // A compaction changes no byte, so it passes. So do writes that returned before the bar, under a claim.
-        let passes_bars = header.is_compaction() || header.is_under_claim();
+        let passes_bars =
+            header.is_compaction() || header.is_under_claim() && !sabotaged(Sabotage::FlushUnderBar);
         if !passes_bars && shard.is_barred(header.file)? && !sabotaged(Sabotage::WriteUnderBar) {
             tracing::debug!(rare = Cue::WriteHeldBackByABar.text(), file = %header.file);
             return Err(Refusal::Barred.into());

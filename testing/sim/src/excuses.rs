@@ -4,7 +4,7 @@
 //! it: one that reached that client, during that call or shortly before. So a partition of `client0` in the first
 //! minute excuses nothing on `client1`, and nothing on `client0` in the third minute.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -24,6 +24,9 @@ const AFTERMATH: Duration = Duration::from_secs(20);
 /// because a renewal is held for some seconds before the fault, and a new connection takes some after it.
 const SHORTEST_LAPSE: Duration = Duration::from_secs(LEASE_TIME.as_secs() / 3);
 
+/// In the calm, a client has flushed a closed file and given its permit back within this time.
+const CLOSE_REPORT_TIME: Duration = Duration::from_secs(10);
+
 /// The outcome of a call whose process was killed.
 pub(crate) const KILLED: &str = "its process was killed";
 
@@ -36,6 +39,8 @@ pub(crate) enum Target {
     Space,
     /// The machine of one client, or its paths to the daemons.
     Client(Arc<str>),
+    /// The same, if it is frozen with its clocks.
+    Frozen(Arc<str>),
     /// No fault, but a worker on this machine that has locked a file and has not yet closed it.
     LockHolder(Arc<str>),
     /// A staged scenario does its own harm, and judges its own errors. That excuses no lack of space, and no suspect bytes.
@@ -69,6 +74,16 @@ pub(crate) struct ReadOnly<'a> {
     pub(crate) callers: &'a [Caller],
     /// The machine of each client, by its number in the history.
     pub(crate) machines: &'a [Arc<str>],
+}
+
+/// What has become of the clients, and of the files that they opened. Times are as in the history.
+pub(crate) struct Openers<'a> {
+    /// The machine of each client, by its number in the history.
+    pub(crate) machines: &'a [Arc<str>],
+    /// When each client that has died did so.
+    pub(crate) deaths: &'a BTreeMap<u32, u64>,
+    /// When each descriptor was closed, by the start of its open.
+    pub(crate) closes: &'a BTreeMap<u64, u64>,
 }
 
 #[derive(Clone)]
@@ -179,7 +194,7 @@ impl Excuses {
         let mut own = history.events().iter().filter(|event| event.client == client && event.end >= ended);
         let first =
             own.find(|event| matches!(event.call, Call::Write { file: written, .. } if written == file));
-        first.filter(|_| plan.buffered).map(|first| Duration::from_nanos(first.start))
+        first.filter(|_| plan.needs_syncs()).map(|first| Duration::from_nanos(first.start))
     }
 
     /// Whether a write that a client sent in the background after `since` may have failed, with no call to say so.
@@ -189,39 +204,40 @@ impl Excuses {
             || self.disturbed_for(&Target::Space, since).is_some()
     }
 
-    /// Whether a rename of `from` may be refused, because its file may lack buffered writes. That takes a client which opened a
-    /// file that could have this name by now, and then died or lost a write.
+    /// Whether a rename may be refused, because its file may lack buffered writes. That takes a client which opened a file that
+    /// could have the name `from` by now, and came to harm before it had closed that. And the rename must replace another file,
+    /// unless the file has been synced since that open, for then it may get no new name at all.
     pub(crate) fn cover_refused_rename(
         &self,
         history: &History,
-        (from, began): (&str, Duration),
-        machines: &[Arc<str>],
+        (from, to, began): (&str, &str, Duration),
+        openers: &Openers,
         plan: &Plan,
     ) -> bool {
-        let (mut names, mut seen, mut opens) =
-            (vec![(from, began.as_nanos() as u64)], BTreeSet::new(), Vec::new());
-        while let Some((name, at)) = names.pop() {
-            // Whatever had the name before it was last freed is another file.
-            let frees = |it: &&Event| {
-                let takes_name = match &it.call {
-                    Call::Unlink { name: gone } => gone == name,
-                    Call::Rename { from, to } => from == name && to != name,
-                    _ => false,
-                };
-                takes_name && it.outcome == checker::Outcome::Done && it.end < at
-            };
-            let freed = history.events().iter().filter(frees).map(|it| it.start).max().unwrap_or(0);
-            for it in effective_since(history, Duration::from_nanos(freed)) {
-                match &it.call {
-                    Call::Create { name: opened, .. } if opened == name => opens.push(it),
-                    Call::Rename { from, to } if to == name && seen.insert((from, it.start)) => {
-                        names.push((from.as_str(), it.start));
-                    }
-                    _ => {}
-                }
-            }
-        }
-        plan.buffered && self.has_harmed_any(opens.into_iter(), machines, plan)
+        let replaces = !opens_of(history, to, began).is_empty();
+        let is_synced_since = |open: &Event| {
+            let is_of_it = |it: &Event| matches!(it.call, Call::Sync { file } if may_name(open, file));
+            history.events().iter().any(|it| is_of_it(it) && it.end >= open.start)
+        };
+        let opens = opens_of(history, from, began).into_iter();
+        let opens = opens.filter(|open| !self.was_closed_in_peace(open, openers, plan));
+        plan.buffered
+            && self.has_harmed_any(
+                opens.filter(|open| replaces || is_synced_since(open)),
+                openers.machines,
+                plan,
+            )
+    }
+
+    /// Whether nothing disturbed a client from an open until it had had time to flush the file and report the close.
+    fn was_closed_in_peace(&self, open: &Event, openers: &Openers, plan: &Plan) -> bool {
+        let Some(&closed) = openers.closes.get(&open.start) else { return false };
+        let span = Duration::from_nanos(open.start)..Duration::from_nanos(closed) + CLOSE_REPORT_TIME;
+        let own = Target::Client(openers.machines[open.client as usize].clone());
+        let faults = [own, Target::Daemons, Target::History, Target::Everything];
+        !plan.is_sluggish()
+            && openers.deaths.get(&open.client).is_none_or(|&death| Duration::from_nanos(death) > span.end)
+            && !faults.iter().any(|fault| self.was_disturbed(fault, span.clone()))
     }
 
     /// Whether a client may have opened the file, and then died or lost a write.
@@ -287,6 +303,13 @@ impl Excuses {
         locked.is_some_and(|locked| self.may_have_lapsed(machine, locked))
     }
 
+    /// Whether a fault was felt at any time in this span.
+    pub(crate) fn was_disturbed(&self, target: &Target, span: Range<Duration>) -> bool {
+        let is_felt =
+            |it: &Episode| it.began <= span.end && it.ended.is_none_or(|end| end + AFTERMATH >= span.start);
+        self.episodes.lock().iter().any(|it| it.target == *target && is_felt(it))
+    }
+
     /// For how long in all the faults that were felt after `since` have lasted. `None` if there was none.
     fn disturbed_for(&self, target: &Target, since: Duration) -> Option<Duration> {
         let (now, episodes) = (self.world.elapsed(), self.episodes.lock());
@@ -319,6 +342,34 @@ impl Excuses {
             _ => false,
         })
     }
+}
+
+/// The opens of every file that could have this name, when a call `began` then.
+pub(crate) fn opens_of<'a>(history: &'a History, from: &'a str, began: Duration) -> Vec<&'a Event> {
+    let (mut names, mut seen, mut opens) =
+        (vec![(from, began.as_nanos() as u64)], BTreeSet::new(), Vec::new());
+    while let Some((name, at)) = names.pop() {
+        // Whatever had the name before it was last freed is another file.
+        let frees = |it: &&Event| {
+            let takes_name = match &it.call {
+                Call::Unlink { name: gone } => gone == name,
+                Call::Rename { from, to } => from == name && to != name,
+                _ => false,
+            };
+            takes_name && it.outcome == checker::Outcome::Done && it.end < at
+        };
+        let freed = history.events().iter().filter(frees).map(|it| it.start).max().unwrap_or(0);
+        for it in effective_since(history, Duration::from_nanos(freed)) {
+            match &it.call {
+                Call::Create { name: opened, .. } if opened == name => opens.push(it),
+                Call::Rename { from, to } if to == name && seen.insert((from, it.start)) => {
+                    names.push((from.as_str(), it.start));
+                }
+                _ => {}
+            }
+        }
+    }
+    opens
 }
 
 fn writes_to(event: &Event, file: u64, byte: u64) -> bool {
@@ -415,7 +466,7 @@ fn may_be_nameless(history: &History, call: &FailedCall) -> bool {
 }
 
 /// The calls that may have taken effect after `since`. One that failed may do so after its end.
-fn effective_since(history: &History, since: Duration) -> impl Iterator<Item = &Event> {
+pub(crate) fn effective_since(history: &History, since: Duration) -> impl Iterator<Item = &Event> {
     history.events().iter().filter(move |event| match event.outcome {
         checker::Outcome::NotFound | checker::Outcome::Exists => false,
         _ => !event.is_definite() || Duration::from_nanos(event.end) >= since,
@@ -555,26 +606,31 @@ mod tests {
     }
 
     #[test]
-    fn a_refused_rename_needs_buffers_and_a_harmed_opener_of_that_name() {
+    fn a_refused_rename_needs_buffers_a_target_and_an_opener_that_was_harmed_before_it_closed() {
         let run = simhost::run(0, Tracing::Off, async |world| {
             let mut history = History::default();
-            history.begin(1, 0, Call::Create { name: "a".into(), exclusive: false });
-            history.begin(0, 1, Call::Rename { from: "a".into(), to: "b".into() });
-            let is_excused = |harmed: &str, from, buffered| {
+            history.begin(1, 1, Call::Create { name: "a".into(), exclusive: false });
+            history.begin(0, 2, Call::Rename { from: "a".into(), to: "b".into() });
+            history.begin(2, 3, Call::Create { name: "target".into(), exclusive: false });
+            tokio::time::sleep(AFTERMATH).await;
+            let is_excused = |harmed: &str, (from, to), buffered, closed: Option<Duration>| {
                 let plan = Plan { buffered, ..Plan::quiet(&world.dice().fork(), "2+2", 5) };
                 let excuses = Excuses::new(&world);
                 drop(excuses.disturb(Target::Client(harmed.into())));
-                excuses.cover_refused_rename(
-                    &history,
-                    (from, Duration::ZERO),
-                    &["client0".into(), "client1".into()],
-                    &plan,
-                )
+                let machines = &["client0".into(), "client1".into(), "client2".into()];
+                let closes = &BTreeMap::from_iter(closed.map(|time| (1, time.as_nanos() as u64)));
+                let openers = Openers { machines, deaths: &BTreeMap::new(), closes };
+                excuses.cover_refused_rename(&history, (from, to, Duration::ZERO), &openers, &plan)
             };
-            assert!(is_excused("client1", "a", true) && is_excused("client1", "b", true));
-            assert!(!is_excused("client1", "c", true));
-            assert!(!is_excused("client0", "a", true));
-            assert!(!is_excused("client1", "a", false));
+            let replacing = |from| (from, "target");
+            assert!(is_excused("client1", replacing("a"), true, None));
+            assert!(is_excused("client1", replacing("b"), true, None));
+            assert!(!is_excused("client1", replacing("c"), true, None));
+            assert!(!is_excused("client0", replacing("a"), true, None));
+            assert!(!is_excused("client1", replacing("a"), false, None));
+            assert!(!is_excused("client1", ("a", "free"), true, None));
+            assert!(!is_excused("client1", replacing("a"), true, Some(Duration::ZERO)));
+            assert!(is_excused("client1", replacing("a"), true, Some(AFTERMATH)));
         });
         run.outcome.expect("it runs");
     }

@@ -36,6 +36,9 @@ struct Options {
     /// Buffer the files in every seed, and not only in a fifth of them.
     #[arg(long, conflicts_with_all = ["sabotage", "bent"])]
     buffered: bool,
+    /// Have the clients write behind in every seed.
+    #[arg(long, conflicts_with_all = ["sabotage", "buffered", "lasting", "operations"])]
+    write_behind: bool,
     /// In place of a storm, give the network one fault that lasts, and demand that every call succeeds meanwhile.
     #[arg(long, conflicts_with_all = ["sabotage", "bent", "buffered", "code", "restores", "requeues", "trash", "quotas"])]
     lasting: bool,
@@ -84,7 +87,8 @@ fn main() -> ExitCode {
         None => Plan::draw(dice),
     };
     let plan = &move |dice: &Dice| {
-        draw(dice).with_requeue(options.requeues).with_trash(options.trash).with_quota(options.quotas)
+        let plan = if options.write_behind { draw(dice).written_behind() } else { draw(dice) };
+        plan.with_requeue(options.requeues).with_trash(options.trash).with_quota(options.quotas)
     };
     let sweep =
         Sweep { seeds: options.from..options.from.saturating_add(options.seeds), jobs, plan, sabotage: None };

@@ -94,6 +94,8 @@ pub struct Plan {
     pub(crate) twin_loss: bool,
     /// Whether files are buffered, except the one that is used under a lock.
     pub(crate) buffered: bool,
+    /// See [`client::Options::write_behind`].
+    pub(crate) writes_behind: bool,
     /// See [`client::Options::trusts_clocks`].
     pub(crate) trusts_clocks: bool,
     /// Whether servers relay around a cut. Staged scenarios need their cuts to hold.
@@ -172,6 +174,20 @@ impl Plan {
     /// Any plan in which files are buffered.
     pub fn draw_buffered(dice: &Dice) -> Self {
         Self { buffered: true, ..Self::draw(dice) }
+    }
+
+    /// The same plan, with clients that write behind. Its files are long enough for a stream to cross several chunks.
+    pub fn written_behind(mut self) -> Self {
+        if !self.gentle {
+            let others: u32 = self.faults.iter().map(|(weight, _)| weight).sum();
+            self.faults.push((others / 2 + 1, Fault::HolderLoss));
+        }
+        Self { buffered: false, writes_behind: true, span: self.span.max(3 * u64::from(self.chunk)), ..self }
+    }
+
+    /// Whether a write that has returned may not be on the servers yet.
+    pub(crate) fn needs_syncs(&self) -> bool {
+        self.buffered || self.writes_behind
     }
 
     /// The same plan, with or without a job that is requeued during its storm.
@@ -293,6 +309,7 @@ impl Plan {
             trash: false,
             has_quota: false,
             buffered: false,
+            writes_behind: false,
             trusts_clocks: false,
             relays: false,
             kill_share: 0.0,

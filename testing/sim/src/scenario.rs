@@ -263,6 +263,9 @@ async fn use_up(cluster: &Cluster, worker: &mut Worker, name: &str) -> Result<()
         if cluster.world.count_rare(Cue::FileExtendedOverAWriteInDoubt) > 0 {
             worker.redo_unfinished_writes().await?;
         }
+        if cluster.plan.writes_behind {
+            worker.rerun_over_lost_claims().await?;
+        }
         worker.read(0, worker.stat().await? + 1).await?;
         Some(worker.open.as_ref()?.id())
     };

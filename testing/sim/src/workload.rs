@@ -5,6 +5,7 @@
 
 mod buffered;
 mod kills;
+mod streams;
 mod turns;
 
 use std::collections::BTreeMap;
@@ -27,7 +28,7 @@ pub(crate) use self::kills::Kill;
 use self::kills::Process;
 pub(crate) use self::turns::{Edit, LOCKED};
 use crate::cluster::Cluster;
-use crate::excuses::{Excuses, FailedCall, ReadOnly};
+use crate::excuses::{Excuses, FailedCall, Openers, ReadOnly};
 use crate::{Plan, lasting};
 
 /// Well short of how long a gentle run's faults last, so that no call can simply wait one out.
@@ -94,6 +95,13 @@ struct Ledger {
     descriptors: u64,
     /// The machine of each client that there has been, by its number in the history.
     clients: Vec<Arc<str>>,
+    /// When each client that has died was replaced.
+    deaths: BTreeMap<u32, u64>,
+    /// Which event of the history opened each descriptor.
+    opens: BTreeMap<u64, usize>,
+    /// See [`Openers::closes`].
+    closes: BTreeMap<u64, u64>,
+    streams: streams::Streams,
     stamps: u64,
     /// Each call that is under way holds a receiver.
     under_way: watch::Sender<()>,
@@ -106,6 +114,10 @@ struct Ledger {
 }
 
 impl Ledger {
+    fn death_of(&self, client: u32) -> Option<u64> {
+        self.deaths.get(&client).copied()
+    }
+
     fn complain(&mut self, complaint: String) {
         tracing::debug!(complaint);
         self.complaint.get_or_insert(complaint);
@@ -214,6 +226,7 @@ impl Workload {
         let mut ledger = self.0.ledger.lock();
         if let Some(dead) = ledger.clients.iter().rposition(|other| other == machine) {
             ledger.history.abandon(dead as u32, self.now());
+            ledger.deaths.insert(dead as u32, self.now());
         }
         ledger.clients.push(machine.clone());
         ledger.clients.len() as u32 - 1
@@ -251,6 +264,7 @@ fn connect(cluster: &Cluster, host: &host::Host) -> impl Future<Output = Client>
         trailing_budget,
         proxy_above,
         trusts_clocks: cluster.plan.trusts_clocks,
+        write_behind: cluster.plan.writes_behind.then_some(64 << 20),
         read_ahead_after: if cluster.plan.shrunken {
             Some(0)
         } else {
@@ -325,20 +339,29 @@ impl Worker {
                 } else {
                     Deed::Reopen
                 };
-                let outcome = match self.workload.0.plan.buffered {
-                    true => self.perform_buffered(deed, &dice).await,
-                    false => self.perform(deed, &dice).await,
+                let outcome = match &self.workload.0.plan {
+                    Plan { buffered: true, .. } => self.perform_buffered(deed, &dice).await,
+                    Plan { writes_behind: true, .. } => self.perform_behind(deed, &dice).await,
+                    _ => self.perform(deed, &dice).await,
                 };
                 // So that a cached name is often there to go stale.
                 if outcome.is_some() && self.workload.0.plan.deeds.iter().any(|it| it.1 == Deed::Lookup) {
                     self.lookup("a").await;
                 }
                 if outcome.is_none() && dice.chance(0.3) {
-                    self.open = None;
+                    self.close();
                 }
             }
         }
         self.sync().await;
+    }
+
+    fn close(&mut self) {
+        if self.open.take().is_some() {
+            let ledger = &mut *self.workload.0.ledger.lock();
+            let open = ledger.opens.get(&self.descriptor).map(|&nth| ledger.history.events()[nth].start);
+            ledger.closes.extend(open.map(|open| (open, self.workload.now())));
+        }
     }
 
     async fn perform(&mut self, deed: Deed, dice: &Dice) -> Option<()> {
@@ -386,7 +409,13 @@ impl Worker {
             *stamps += 1;
             Stamp(*stamps)
         };
-        let write = async { handle.write(offset, &stamp.bytes(offset, len as usize)).await };
+        let bytes = stamp.bytes(offset, len as usize);
+        let write = async {
+            match self.workload.0.plan.writes_behind {
+                true => self.write_behind(handle, (offset, &bytes), stamp.0).await,
+                false => handle.write(offset, &bytes).await,
+            }
+        };
         self.record(Call::Write { file, offset, len, stamp }, write, done).await?;
         self.workload.0.acknowledged.notify_waiters();
         Some(stamp)
@@ -412,7 +441,7 @@ impl Worker {
             self.sync().await;
         }
         // Closing the descriptor releases the lock.
-        self.open = None;
+        self.close();
         Some(())
     }
 
@@ -454,7 +483,8 @@ impl Worker {
     }
 
     pub(crate) async fn create(&mut self, name: &str, exclusive: bool) -> Option<()> {
-        let buffered = Some(self.workload.0.plan.buffered && name != LOCKED);
+        let buffered = Some(self.workload.0.plan.buffered && name != LOCKED)
+            .filter(|_| !self.workload.0.plan.writes_behind);
         if name == LOCKED {
             self.access = Access::READ_WRITE;
         }
@@ -465,12 +495,14 @@ impl Worker {
         let options = OpenOptions { exclusive, striping, access: self.access, ..OpenOptions::default() };
         let create = self.client.create(ROOT, name.as_bytes(), Permissions::default(), options);
         let call = Call::Create { name: name.into(), exclusive };
-        let began = self.workload.0.world.elapsed();
+        let (began, nth) = (self.workload.0.world.elapsed(), self.workload.0.ledger.lock().callers.len());
         let created = self.record(call, create, |created| Outcome::File(created.handle.id().0)).await?;
+        self.close();
         (self.open, self.opened, self.is_disjoint) = (Some(created.handle), began, false);
-        let descriptors = &mut self.workload.0.ledger.lock().descriptors;
-        *descriptors += 1;
-        self.descriptor = *descriptors;
+        let ledger = &mut *self.workload.0.ledger.lock();
+        ledger.descriptors += 1;
+        self.descriptor = ledger.descriptors;
+        ledger.opens.insert(self.descriptor, nth);
         Some(())
     }
 
@@ -523,14 +555,17 @@ impl Worker {
     }
 
     fn judge(&self, ledger: &mut Ledger, what: &str, call: Option<&Call>, began: Duration, error: &Error) {
-        if let (Some(Call::Rename { from, .. }), Error::Refused(Refusal::MayLackWrites)) = (call, error)
+        if let (Some(Call::Rename { from, to }), Error::Refused(Refusal::MayLackWrites)) = (call, error)
             && self.workload.0.excuses.cover_refused_rename(
                 &ledger.history,
-                (from, began),
-                &ledger.clients,
+                (from, to, began),
+                &Openers { machines: &ledger.clients, deaths: &ledger.deaths, closes: &ledger.closes },
                 &self.workload.0.plan,
             )
         {
+            return;
+        }
+        if self.workload.0.plan.writes_behind && self.is_excused_by_a_stream(ledger, call, began, error) {
             return;
         }
         let needs_space = match call {

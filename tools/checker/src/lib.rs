@@ -17,7 +17,7 @@
 //! No call is atomic over more than one byte. A read that overlaps a write in time may see either side of it.
 //!
 //! It takes the design's strict reading of durability: a write counts from the moment it returns, so
-//! `fsync` changes no verdict. For buffered files, [`check_buffered`] relaxes that.
+//! `fsync` changes no verdict. For buffered files, [`check_buffered`] relaxes that, and so does [`check_streams`] for write-behind.
 
 mod buffered;
 mod bytes;
@@ -27,6 +27,7 @@ mod history;
 mod locks;
 mod names;
 mod size;
+mod streams;
 mod timeline;
 mod verdict;
 
@@ -34,6 +35,7 @@ pub use buffered::{Caller, View};
 pub use contents::{Contents, Stamp};
 pub use history::{Call, Event, History, Outcome, Ticket};
 pub use locks::{LockedFile, Turn};
+pub use streams::{Leeway, Reservation, check_streams};
 pub use verdict::{Kind, Summary, Violation};
 
 use buffered::Unsynced;
@@ -51,13 +53,7 @@ pub fn check_buffered(history: &History, callers: &[Caller]) -> Result<Summary, 
 
 /// Demands, beyond [`check`], that an unbuffered file which is written in order never shows zeros.
 pub fn check_growth(history: &History) -> Result<(), Violation> {
-    let mut by_file = BTreeMap::<u64, Vec<&Event>>::new();
-    for event in history.events() {
-        if let Some(file) = event.call.file() {
-            by_file.entry(file).or_default().push(event);
-        }
-    }
-    by_file.into_values().try_for_each(|events| growth::check(&Timeline::new(events)))
+    timelines(history.events()).try_for_each(|(_, timeline)| growth::check(&timeline))
 }
 
 /// Demands, beyond [`check`], that a failed change to a name never lands over one that began after its end.
@@ -68,22 +64,25 @@ pub fn check_late_names(history: &History) -> Result<(), Violation> {
 
 /// Judges a history in which every file began empty and every name absent.
 pub fn check(history: &History) -> Result<Summary, Violation> {
-    let mut by_file = BTreeMap::<u64, Vec<&Event>>::new();
-    let mut on_names = Vec::new();
-    for event in history.events() {
-        if !event.is_well_formed() {
-            return Err(Violation::new(Kind::Malformed, event, "this outcome does not fit this call"));
-        }
-        match event.call.file() {
-            Some(file) => by_file.entry(file).or_default().push(event),
-            None => on_names.push(event),
-        }
+    if let Some(event) = history.events().iter().find(|event| !event.is_well_formed()) {
+        return Err(Violation::new(Kind::Malformed, event, "this outcome does not fit this call"));
     }
-    for events in by_file.into_values() {
-        let timeline = Timeline::new(events);
+    for (_, timeline) in timelines(history.events()) {
         bytes::check(&timeline)?;
         size::check(&timeline)?;
     }
-    names::check(on_names, names::Late::Forever)?;
+    let on_names = history.events().iter().filter(|event| event.call.file().is_none());
+    names::check(on_names.collect(), names::Late::Forever)?;
     Ok(Summary::of(history))
+}
+
+/// The calls on each file.
+fn timelines<'a>(events: impl IntoIterator<Item = &'a Event>) -> impl Iterator<Item = (u64, Timeline<'a>)> {
+    let mut by_file = BTreeMap::<u64, Vec<&Event>>::new();
+    for event in events {
+        if let Some(file) = event.call.file() {
+            by_file.entry(file).or_default().push(event);
+        }
+    }
+    by_file.into_iter().map(|(file, events)| (file, Timeline::new(events)))
 }

@@ -41,10 +41,24 @@ impl Client {
     /// let those go ahead, wait for [`Self::take_turn`], and say so in `has_turn`.
     pub async fn rename_prepared(&self, rename: Rename, has_turn: bool) -> Result<Vec<(FileId, Place)>> {
         self.session().report_reuses().await?;
-        let mut recalls = Vec::new();
+        let (mut recalls, mut closed) = (Vec::new(), Vec::new());
         let Moved { directories, wait } = loop {
-            let mover = self.session().current_lease();
-            match self.ask(Move { rename: rename.clone(), mover, has_turn }).await {
+            let (mover, flushed_under) =
+                (self.session().current_lease(), self.session().lease_without_lost_claims());
+            match self
+                .ask(Move {
+                    rename: rename.clone(),
+                    mover,
+                    has_turn,
+                    closed_claims: closed.clone(),
+                    flushed_under,
+                })
+                .await
+            {
+                Err(Error::Refused(Refusal::Claimed(id))) => {
+                    Box::pin(self.close_claims(id)).await?;
+                    closed.push(id);
+                }
                 Err(Error::Refused(Refusal::Recalling)) if self.await_turn(true).await? => {}
                 Err(Error::Refused(Refusal::Buffered(id))) => match Box::pin(self.recall_permits(id)).await {
                     // The name may lead to another file by now.

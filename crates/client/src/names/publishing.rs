@@ -6,12 +6,12 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use protocol::FileId;
-use protocol::namespace::{Body, Cookie, Describe, Find, Inode, Kind, MAX_PAGE, Place, Refusal, RenameMode};
+use protocol::namespace::{Body, Cookie, Describe, Find, Kind, MAX_PAGE, Place, Refusal, RenameMode};
+use protocol::{FileId, Sabotage, sabotaged};
 use tokio::time::sleep;
 
 use super::Client;
-use crate::{Error, File, Result};
+use crate::{Error, Result};
 
 /// A directory's rename waits this long for all buffered writes, before it also searches for those that are its own.
 const SEARCH_AFTER: Duration = Duration::from_millis(250);
@@ -46,8 +46,16 @@ impl Client {
     ///
     /// Who wrote them makes no difference, for nothing shows whose bytes a caller relies on.
     pub async fn sync_all(&self) -> Result<()> {
-        self.session().drain_all().await;
+        if !sabotaged(Sabotage::SyncAllWithoutStreams) {
+            self.session().drain_all().await;
+        }
         self.servers().sync().await;
+        for (id, count) in self.session().lost_claims() {
+            if !self.forget_loss_if_deleted(id).await {
+                self.close_claims(id).await?;
+            }
+            self.session().forget_lost_claims(id, count);
+        }
         for id in self.session().spoilt_files() {
             if !self.forget_loss_if_deleted(id).await {
                 self.check_unspoilt(id).await?;
@@ -58,11 +66,6 @@ impl Client {
 
     /// Whether [`Self::prepare`] may have anything to wait for, or to refuse.
     pub async fn must_prepare(&self, publication: &Publication) -> Result<bool> {
-        for file in self.claimable(publication).await? {
-            if file.has_open_claims().await? {
-                return Ok(true);
-            }
-        }
         let mut suspects = self.session().files_with_buffered_writes();
         suspects.extend(self.session().spoilt_files());
         for place in publication.moved().into_iter().filter(|_| !suspects.is_empty()) {
@@ -87,34 +90,20 @@ impl Client {
         for place in publication.moved() {
             self.prepare_move(place.parent, &place.name).await?;
         }
-        for file in self.claimable(publication).await? {
-            file.close_claims().await?;
-        }
         Ok(())
     }
 
-    /// The files that will get new names, and on which another node may hold a claim, or have lost one. Only a client that
-    /// writes behind asks, because that costs every rename a request.
-    async fn claimable(&self, publication: &Publication) -> Result<Vec<File>> {
-        if self.servers().options().write_behind.is_none() {
-            return Ok(Vec::new());
+    /// Returns once every write to a file that had returned on any node is stored, and fails if one is lost. The service asks
+    /// for this with [`Refusal::Claimed`]. If the file is gone, so is the reason to ask.
+    pub(super) async fn close_claims(&self, id: FileId) -> Result<()> {
+        let closing = async {
+            let Some(contents) = self.contents(id).await? else { return Ok(()) };
+            self.file(id, &contents).await?.close_claims().await
+        };
+        match closing.await {
+            Err(Error::Stale | Error::Refused(Refusal::NotFound)) => Ok(()),
+            outcome => outcome,
         }
-        let (mut inodes, mut files) = (Vec::new(), Vec::new());
-        if let Publication::Link(id, _) = *publication {
-            inodes.push(self.ask(Describe(id)).await);
-        }
-        for place in publication.moved() {
-            inodes.push(self.ask(Find(place.clone())).await);
-        }
-        // The change will be refused for the same reason.
-        for inode in inodes.into_iter().filter(|inode| !matches!(inode, Err(Error::Refused(_)))) {
-            let Inode { attributes, body: Body::File(contents), .. } = inode? else { continue };
-            // A writer reports a size only once its claims are closed.
-            if contents.closed.is_none() {
-                files.push(self.file(attributes.id, &contents).await?);
-            }
-        }
-        Ok(files)
     }
 
     /// Waits for the buffered writes of what has this name, and fails if any were lost. It costs a request only while

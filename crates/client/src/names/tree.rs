@@ -3,8 +3,9 @@
 use futures::{StreamExt, TryStreamExt, stream};
 use protocol::FileId;
 use protocol::namespace::{
-    Attributes, Blueprint, Cookie, Entry, Find, FindLeased, Inode, Kind, Link, List, ListInodes, Make,
-    MakeLeased, Permissions, Place, ReadLink, Refusal, RemoveDirectory, Rename, RenameMode, Striping, Unlink,
+    AddLink, Attributes, Blueprint, Cookie, Entry, Find, FindLeased, Inode, Kind, Link, List, ListInodes,
+    Make, MakeLeased, Permissions, Place, ReadLink, Refusal, RemoveDirectory, Rename, RenameMode, Striping,
+    Unlink,
 };
 
 use super::{Client, Publication};
@@ -113,7 +114,17 @@ impl Client {
     /// The same, for a caller that has seen to [`Self::prepare`].
     pub async fn link_prepared(&self, id: FileId, place: Place) -> Result<Attributes> {
         self.session().report_reuses().await?;
-        self.measured(self.ask(Link { id, place }).await?).await
+        let (link, flushed_under) = (Link { id, place }, self.session().lease_without_lost_claims());
+        let add =
+            |has_closed_claims| self.ask(AddLink { link: link.clone(), flushed_under, has_closed_claims });
+        let linked = match add(false).await {
+            Err(Error::Refused(Refusal::Claimed(_))) => {
+                Box::pin(self.close_claims(id)).await?;
+                add(true).await
+            }
+            outcome => outcome,
+        };
+        self.measured(linked?).await
     }
 
     /// Removes a name. A file with no other is deleted once no client has it open.

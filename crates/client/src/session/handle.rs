@@ -169,6 +169,9 @@ impl Handle {
         if matches!(inode.body, Body::File(Contents { may_lack_writes: true, .. })) {
             self.note_losses(inode);
         }
+        if matches!(inode.body, Body::File(Contents { takes_claims: true, .. })) {
+            self.0.watch.buffer.streams.allow();
+        }
         if let Body::File(Contents { only_owner: Some(owner), .. }) = inode.body {
             self.0.only_owner.get_or_init(|| owner);
         }

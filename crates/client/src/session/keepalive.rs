@@ -91,6 +91,9 @@ impl Session {
     /// Takes a new lease, with a hold on each file that is open here.
     pub(super) async fn take_lease(&self, link: &MetaLink) -> Result<()> {
         self.fence_merges(link).await?;
+        if self.stream_memory.is_some() {
+            link.call(protocol::namespace::AnnounceWriteBehind).await??;
+        }
         let holds: Vec<_> = {
             let mut state = self.state.lock();
             state.closed.clear();

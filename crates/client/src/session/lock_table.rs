@@ -71,6 +71,15 @@ impl Holdings {
         self.held.iter().any(|&(_, through)| through == descriptor)
     }
 
+    /// Whether one `fcntl` write lock that was taken through this descriptor covers these bytes, of which there must be some.
+    pub fn is_write_locked(&self, descriptor: Descriptor, bytes: &std::ops::Range<u64>) -> bool {
+        self.held.iter().any(|(lock, through)| {
+            (*through, lock.family, lock.mode) == (descriptor, LockFamily::Range, LockMode::Exclusive)
+                && lock.range.contains(&bytes.start)
+                && lock.range.contains(&(bytes.end - 1))
+        })
+    }
+
     /// The user and the descriptor of each lock that may guard other files.
     pub fn guarding_locks(&self) -> impl Iterator<Item = (&Lock, Descriptor)> {
         self.held.iter().filter(|(lock, _)| lock.guards_others()).map(|(lock, through)| (lock, *through))

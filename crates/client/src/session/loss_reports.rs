@@ -89,9 +89,9 @@ impl Session {
 impl Watch {
     /// Call it as a change begins. It sends any [`ReportReuse`] in the background, because no write waits for the service.
     pub(super) fn note_change(&self) {
-        let Some(owes_report) = self.standing.get().map(|standing| &standing.owes_rewrite_report) else {
-            return;
-        };
+        let Some(standing) = self.standing.get() else { return };
+        standing.has_changed.store(true, SeqCst);
+        let owes_report = &standing.owes_rewrite_report;
         if owes_report.load(SeqCst) && owes_report.swap(false, SeqCst) {
             self.session.state.lock().reuses.insert((self.id, Reuse::Changed));
             self.session.report_soon();

@@ -138,6 +138,8 @@ struct State {
     undeclared: BTreeSet<FileId>,
     /// The buffers of the files that have lost writes, open or closed. Some may have been written again since.
     spoilt: BTreeMap<FileId, Arc<Buffer>>,
+    /// How often this client has failed to close a claim on each file, until a `syncfs` has found the file sound.
+    lost_claims: BTreeMap<FileId, u64>,
     /// Those about whose losses the service has yet to be asked, with their groups.
     undated: BTreeMap<FileId, Vec<GroupId>>,
     loss_reports: loss_reports::LossReports,
@@ -225,6 +227,7 @@ impl Session {
             ended_writers: Default::default(),
             undeclared: BTreeSet::new(),
             spoilt: BTreeMap::new(),
+            lost_claims: BTreeMap::new(),
             undated: BTreeMap::new(),
             loss_reports: BTreeMap::new(),
             reuses: BTreeSet::new(),

@@ -48,6 +48,10 @@ pub(super) struct Standing {
     is_fenced: AtomicBool,
     /// Whether its last descriptor has been closed, or its inode is gone.
     pub has_ended: AtomicBool,
+    /// Whether it has begun any change.
+    pub has_changed: AtomicBool,
+    /// Whether a fence has kept out writes that it had buffered under a claim.
+    pub has_lost_writes: AtomicBool,
     /// The parts of the service's history that a restore has forgotten since the writer's lease last stood. Only the
     /// storage servers know of a token from there.
     forgotten: Mutex<Vec<Range<FencingToken>>>,
@@ -222,7 +226,7 @@ let end = EndAndReport(EndWriting { file, writer: Hold { lease, id }, written },
     ) {
         self.note_stood(state, hold.lease, token);
         let Some(open) = state.files.get_mut(&file) else { return };
-        open.file.learn_token(token);
+        open.file.note_opened_with(token);
         open.has_had_writer = true;
         let standing = Arc::new(Standing { first_token: token, ..Standing::default() });
         let (descriptors, runs) = Default::default();

@@ -4,9 +4,9 @@
 //! watch sessions with a read quorum of the members that found the range vacant. The metadata service plays no part.
 
 use std::ops::Range;
-use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use futures::future::{BoxFuture, ready};
@@ -51,6 +51,15 @@ pub struct Claim {
     open: AtomicU64,
 }
 
+/// Why bytes are claimed.
+#[derive(Clone, Copy, Debug)]
+pub enum Purpose {
+    /// A stream that has come as far as this file offset may go on to them.
+    Forecast(u64),
+    /// A call that ends at this file offset is waiting to write them.
+    Call(u64),
+}
+
 /// Whether a claim lets its holder accept a write.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Right {
@@ -67,6 +76,10 @@ struct Grant {
     is_complete: AtomicBool,
     /// No write may begin before this file offset, because a notice has named the byte before it.
     taken_until: AtomicU64,
+    /// The claim's version, once that is drawn.
+    version: OnceLock<Version>,
+    /// Where the writes that have been accepted under it end. Zero if there are none.
+    accepted_until: AtomicU64,
     /// The sessions with the members that found the range vacant.
     sessions: Mutex<Vec<SessionTerm>>,
     news: Arc<Notify>,
@@ -81,14 +94,22 @@ impl Cache for Grant {
         self.news.notify_one();
         ready(()).boxed()
     }
+
+    fn accepted_until(&self, claim: Version) -> Option<u64> {
+        (self.version.get() == Some(&claim)).then(|| self.accepted_until.load(SeqCst))
+    }
 }
 
 impl File {
-    /// Reserves the vacant bytes from `start` up to the end of its chunk. `None` if there are none, or the group cannot grant them
-    /// just now. Nothing is stored yet. `news` rings when [`Claim::right`] may have ended. For `anchor`, see [`ClaimTerms`].
-    pub async fn reserve(&self, start: u64, anchor: u64, news: Arc<Notify>) -> Option<Claim> {
+    /// Reserves the vacant bytes from `start` up to the end of its chunk or its call. `None` if there are none, or the group cannot grant them
+    /// just now. Nothing is stored yet. `news` rings when [`Claim::right`] may have ended.
+    pub async fn reserve(&self, start: u64, purpose: Purpose, news: Arc<Notify>) -> Option<Claim> {
+        let (anchor, limit) = match purpose {
+            Purpose::Forecast(frontier) => (Some(frontier), layout::MAX_FILE_SIZE),
+            Purpose::Call(end) => (None, end),
+        };
         let reserving = async {
-            let end = self.layout().chunk_at(start).end.min(layout::MAX_FILE_SIZE);
+            let end = self.layout().chunk_at(start).end.min(limit);
             let piece = self.layout().pieces(start..end).next().ok_or(Error::TooLarge)?;
             if self.layout().width_for(end) > self.announced_width().0 {
                 self.widen(end).await?;
@@ -111,15 +132,15 @@ impl File {
         &self,
         roster: &Arc<GroupConns>,
         piece: &Piece,
-        anchor: u64,
+        anchor: Option<u64>,
         news: Arc<Notify>,
     ) -> std::result::Result<Option<Claim>, Stop> {
         let (servers, code, start) = (self.servers(), roster.group.code.core(), piece.range.start);
         let stripe = Stripe { code, chunk: piece.chunk, range: start..start, salt: 0 };
         let terms = ClaimTerms { end: piece.range.end, token: self.token(), anchor };
         let wanted = self.claim_header(roster.group.epoch, stripe.clone(), terms, Version::default());
-        let (is_complete, taken_until, sessions) = Default::default();
-        let grant = Arc::new(Grant { is_complete, taken_until, sessions, news });
+        let (is_complete, taken_until, version, accepted_until, sessions) = Default::default();
+        let grant = Arc::new(Grant { is_complete, taken_until, version, accepted_until, sessions, news });
         let watch = Arc::new(servers.watcher().watch(self.id(), Kind::Claim, grant.clone()));
 
         let mut round = Round::<Reserve>::new(servers, roster, RETRY);
@@ -163,6 +184,7 @@ impl File {
         let token = self.admit_token(None).await?;
         let header =
             self.claim_header(roster.group.epoch, stripe, ClaimTerms { end, token, anchor }, highest);
+        grant.version.get_or_init(|| header.version);
         let (file, roster, band, open) = (self.clone(), roster.clone(), 0.into(), 0.into());
         Ok(Some(Claim { file, roster, header, grant, _watch: watch, band, open }))
     }
@@ -218,6 +240,9 @@ impl File {
                 (draft.held_back.lock().token, time) = (Some(token), writer.next_stamp(servers, generation));
             }
             let (version, epoch) = (claim.version.in_band(number()), roster.group.epoch);
+            let is_raised = kind == RecordKind::Flush && sabotaged(Sabotage::FlushOverLaterWrites);
+            let version =
+                if is_raised { Version { counter: version.counter + (1 << 40), ..version } } else { version };
             let (stripe, kind) = (draft.stripe.clone(), kind.clone());
             let header = Header { file: self.id(), user: self.user, version, epoch, time, stripe, kind };
             let highest =
@@ -232,7 +257,7 @@ impl File {
                     Ok(Some((header, highest))) if header.is_release() => return Ok(highest),
                     Ok(Some((header, highest))) => {
                         writer.note_reach(Reach::from(&header));
-                        writer.runs.lock().note(generation, bytes_of(&header));
+                        writer.runs.lock().note(generation, header.in_file());
                         writer.note_stamp(generation, header.time);
                         return Ok(highest);
                     }
@@ -282,7 +307,7 @@ impl File {
 impl Claim {
     /// Its file offsets.
     pub fn range(&self) -> Range<u64> {
-        bytes_of(&self.header)
+        self.header.in_file()
     }
 
     /// Makes one attempt to store the claim's record, and tells whether that is complete. If not, it may still land.
@@ -318,6 +343,13 @@ impl Claim {
             Right::Pending
         } else {
             Right::Stands
+        }
+    }
+
+    /// Call it before a write returns, with the file offset at which its bytes under this claim end.
+    pub fn note_accepted(&self, end: u64) {
+        if !sabotaged(Sabotage::HideAcceptedWrites) {
+            self.grant.accepted_until.store(end, SeqCst);
         }
     }
 
@@ -373,8 +405,4 @@ impl Claim {
             self.file.conclude(None);
         }
     }
-}
-
-pub(super) fn bytes_of(header: &Header) -> Range<u64> {
-    header.chunk() + u64::from(header.range().start)..header.end()
 }

@@ -5,18 +5,12 @@ use futures::{StreamExt, TryStreamExt, stream};
 use protocol::size::Reach;
 use protocol::{GroupId, Header};
 
-use super::claim::bytes_of;
 use super::{File, PIPELINE, Route};
 use crate::Result;
 use crate::claims_met::ClaimsMet;
 use link::peer::READER;
 
 impl File {
-    /// Whether [`Self::close_claims`] may have anything to wait for, or to refuse.
-    pub async fn has_open_claims(&self) -> Result<bool> {
-        Ok(!self.open_claims().await?.is_empty())
-    }
-
     /// Returns once every write that had returned on any node is stored. Fails if a claim is lost.
     pub async fn close_claims(&self) -> Result<()> {
         let claims = self.open_claims().await?;
@@ -26,7 +20,7 @@ impl File {
             let mut bytes = vec![0; (range.end - range.start) as usize];
             self.without_descriptor().read_pieces(range.start, &mut bytes).await.map(drop)
         };
-        let reads = Vec::from_iter(claims.iter().map(|(_, claim)| read(bytes_of(claim))));
+        let reads = Vec::from_iter(claims.iter().map(|(_, claim)| read(claim.in_file())));
         stream::iter(reads).buffer_unordered(PIPELINE / 2).try_collect().await
     }
 

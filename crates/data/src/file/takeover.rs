@@ -27,12 +27,20 @@ struct Leftover {
 }
 
 impl File {
+    /// For a writer that the service has just admitted with this token, which is complete.
+    pub fn note_opened_with(&self, token: FencingToken) {
+        self.learn_token(token);
+        if token > FencingToken::default() {
+            self.servers().silent_holders().note_fence(self.id(), token);
+        }
+    }
+
     /// Releases the lost bytes that directly follow what this client has written, if their claims have a token below
     /// `opened_with`. That must be the file's token when the caller opened it. So a dead rank's neighbour releases nothing.
     pub async fn end_lost_streams(&self, opened_with: FencingToken) -> Result<()> {
         let opened_with =
             if sabotaged(Sabotage::ReleaseForNeighbour) { FencingToken(u64::MAX) } else { opened_with };
-        if opened_with == FencingToken::default() {
+        if opened_with == FencingToken::default() || sabotaged(Sabotage::LeaveLostStreams) {
             return Ok(());
         }
         let ends = self.versions().runs.lock().ends();
@@ -61,16 +69,65 @@ impl File {
         Ok(())
     }
 
+    /// Like [`Self::read_into`], but the lost bytes of claims with a token below `opened_with` are zeros, if `may_zero` allows
+    /// that for their file offsets. They stay lost for everybody else.
+    pub async fn read_over_lost_claims(
+        &self,
+        (offset, out): (u64, &mut [u8]),
+        opened_with: FencingToken,
+        may_zero: impl Fn(&Range<u64>) -> bool,
+    ) -> Result<usize> {
+        let in_out = |range: &Range<u64>| (range.start - offset) as usize..(range.end - offset) as usize;
+        // The nearest is last, so that the end of the file is met in order.
+        let mut unread = Vec::from_iter(std::iter::once(offset..offset + out.len() as u64));
+        while let Some(part) = unread.pop() {
+            let byte = match self.read_from_servers(part.start, &mut out[in_out(&part)]).await {
+                Ok(read) if read < in_out(&part).len() => return Ok(in_out(&part).start + read),
+                Ok(_) => continue,
+                Err(Error::ClaimLost(byte)) => byte,
+                Err(error) => return Err(error),
+            };
+            let Some(Leftover { claim, range, .. }) = self.open_bytes_at(byte..part.end).await? else {
+                // Another rank has written the byte meanwhile.
+                unread.push(part);
+                continue;
+            };
+            let lost = byte..claim.chunk() + u64::from(range.end);
+            let group = self.layout().piece_at(byte).group;
+            if !is_earlier(&claim, opened_with)
+                || !may_zero(&lost)
+                || !self.servers().recall(group, &claim).await
+            {
+                return Err(Error::ClaimLost(byte));
+            }
+            out[in_out(&lost)].fill(0);
+            unread
+                .extend([lost.end..part.end, part.start..lost.start].into_iter().filter(|it| !it.is_empty()));
+        }
+        Ok(out.len())
+    }
+
+    /// The open bytes of the claim that is on top at the start of `range`, as far as they go on within the range.
+    async fn open_bytes_at(&self, range: Range<u64>) -> Result<Option<Leftover>> {
+        let piece = self.layout().piece_at(range.start);
+        let start = (range.start - piece.chunk.start) as u32;
+        Ok(self.look_for_claims(range).await?.claimed.into_iter().find_map(|source| {
+            let range = source.spans.into_iter().find(|span| span.start == start)?;
+            Some(Leftover { group: piece.group, claim: source.header, range })
+        }))
+    }
+
     /// The open bytes that follow `offset` with no gap. After a hole, it also finds the claims that the hole shows to be empty.
     async fn leftovers_from(&self, mut offset: u64, opened_with: FencingToken) -> Result<Vec<Leftover>> {
         let (mut leftovers, mut hole, mut chunks_left) = (Vec::new(), None, CHUNKS_AHEAD_MAX);
         while offset < layout::MAX_FILE_SIZE {
             let first_byte = self.look_for_claims(offset..offset + 1).await?;
             // Another rank of this run may have claimed ahead here, which shows that the bytes were a hole.
-            let is_earlier =
-                |claim: &Header| claim.claim_terms().is_some_and(|terms| terms.token < opened_with);
-            let Some(claim) =
-                first_byte.claimed.first().map(|source| source.header.clone()).filter(is_earlier)
+            let Some(claim) = first_byte
+                .claimed
+                .first()
+                .map(|source| source.header.clone())
+                .filter(|it| is_earlier(it, opened_with))
             else {
                 if first_byte.records > 0 || chunks_left == 0 {
                     break;
@@ -79,20 +136,19 @@ impl File {
                     (Some(offset), self.layout().chunk_at(offset).end, chunks_left - 1);
                 continue;
             };
-            let may_release =
-                claim.claim_terms().is_some_and(|terms| hole.is_none_or(|hole| terms.anchor <= hole));
+            let may_release = claim
+                .claim_terms()
+                .and_then(|terms| terms.anchor)
+                .is_some_and(|anchor| hole.is_none_or(|hole| anchor <= hole));
             if !may_release {
                 break;
             }
-            let start = (offset - claim.chunk()) as u32;
-            let rest = self.look_for_claims(offset..claim.end()).await?.claimed;
-            let mut spans =
-                rest.into_iter().filter(|source| source.header == claim).flat_map(|source| source.spans);
             // Otherwise its holder has just closed it.
-            if let Some(range) = spans.find(|span| span.start == start) {
-                let group = self.layout().piece_at(offset).group;
-                offset = claim.chunk() + u64::from(range.end);
-                leftovers.push(Leftover { group, claim, range });
+            if let Some(leftover) =
+                self.open_bytes_at(offset..claim.end()).await?.filter(|it| it.claim == claim)
+            {
+                offset = claim.chunk() + u64::from(leftover.range.end);
+                leftovers.push(leftover);
             }
         }
         Ok(leftovers)
@@ -104,4 +160,9 @@ impl File {
         let mut bytes = vec![0; piece.range.len()];
         READER.scope(self.user, read::read(self.servers(), self.id(), &piece, options, &mut bytes)).await
     }
+}
+
+/// Whether a claim is from before the fence that gave a writer this token.
+fn is_earlier(claim: &Header, opened_with: FencingToken) -> bool {
+    claim.claim_terms().is_some_and(|terms| terms.token < opened_with)
 }

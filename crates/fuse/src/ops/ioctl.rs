@@ -3,6 +3,8 @@
 //! The kernel names the open file, and said at its `open` what it may be used for. A guest's word decides
 //! nothing. Whatever needs more than the data path gets no pass, and so goes through the kernel.
 
+use std::sync::atomic::Ordering;
+
 use fuser::{Errno, FileHandle, INodeNo, IoctlFlags};
 use layout::MAX_FILE_SIZE;
 use protocol::guest::{self, AfterAppend, LARGE_BUFFER, Question, Right, Told, Transfer};
@@ -14,7 +16,7 @@ use crate::caller::lock_holders::ASK_LOST_LOCK;
 use crate::caller::signals::unless_guest_may_end;
 use crate::failed_writes::{Manner, Target};
 use crate::failure::Result;
-use crate::kernel::open_files::OpenFile;
+use crate::kernel::open_files::{OpenFile, has};
 use crate::ops::seeks::may_shift;
 use crate::volume::Volume;
 
@@ -51,6 +53,13 @@ impl Ioctl {
 }
 
 impl Volume {
+    /// Whether plain writes through this descriptor may be buffered under claims.
+    fn writes_behind(&self, file: &OpenFile) -> bool {
+        file.handle.writes_behind()
+            && self.connection.may_buffer.load(Ordering::Relaxed)
+            && !has(file.flags, libc::O_SYNC | libc::O_DSYNC | libc::O_DIRECT)
+    }
+
     pub(crate) async fn answer_guest(&self, caller: &Caller, ioctl: Ioctl) -> Result<Vec<u8>> {
         if ioctl.command == ASK_LOST_LOCK {
             return Ok(vec![
@@ -85,6 +94,10 @@ impl Volume {
             {
                 return Err(Errno::EOPNOTSUPP.into());
             }
+            // A direct write waits for its servers, so the mount's streams are faster.
+            Question::Begin(Transfer { may_return_early: true, .. }) if self.writes_behind(&file) => {
+                return Err(Errno::EOPNOTSUPP.into());
+            }
             Question::Begin(Transfer { is_at_position: true, right, .. })
                 if !may_shift(caller, &file, right).await =>
             {
@@ -100,7 +113,10 @@ impl Volume {
                     // Only a write of the kernel's own drops the cached pages that it makes stale.
                     return Err(Errno::EOPNOTSUPP.into());
                 }
-                unless_guest_may_end(caller, file.handle.drain()).await?;
+                // While the file has streams here there is no pass, so the read goes through the kernel and they go on.
+                if right == Right::Write || !file.handle.writes_behind() {
+                    unless_guest_may_end(caller, file.handle.drain()).await?;
+                }
                 let bytes = if let Question::Begin(call) = question { call.bytes } else { 0 };
                 // The program's own thread asks first, and names no bytes.
                 if bytes > 0 {

@@ -39,12 +39,18 @@ pub fn make(edit: &mut Edit, call: Make) -> Result<Inode, Stop> {
     require(edit.search(&place)?.is_none(), Refusal::Exists)?;
     let parent = Node::load(edit.tables, place.parent)?;
     let owner = if edit.caller.is_root() { permissions.uid } else { edit.caller.uid };
+    let inherited = parent.directory()?.striping;
+    let is_synchronous =
+        matches!(blueprint, Blueprint::File(own) if own.or(inherited).buffered == Some(false));
     let (kind, device, detail) = build(edit, &parent, blueprint, owner)?;
     let directory = parent.protection(edit.tables)?;
     let permissions = edit.caller.may_make(&directory, kind, permissions)?;
     quota::check_new(edit, place.parent, (permissions.uid, permissions.gid), 0)?;
     let mut node = add_inode(edit, kind, device, permissions, detail)?;
     acl::inherit(edit.tables, directory, &mut node);
+    if is_synchronous {
+        super::claims::set_synchronous(edit.tables, node.attributes.id, true)?;
+    }
     edit.attach(&place, node.attributes.id, kind, None)?;
     node.report(edit.tables, edit.may_permit)
 }
@@ -121,13 +127,15 @@ pub fn choose_layout(tables: &Tables, striping: Striping) -> Result<Layout, Stop
 }
 
 /// What a new child of `parent` inherits. Buffering and disjoint writes weaken promises, so only the child's owner
-/// or root can choose them: a directory that belongs to another user hands down its layout alone.
+/// or root can choose them: a directory that belongs to another user hands down only its layout, and a ban on buffering.
 fn inheritance(edit: &Edit, parent: &Node, owner: u32) -> Result<Striping, Refusal> {
     let striping = parent.directory()?.striping;
     let is_own_choice = [owner, protocol::users::ROOT].contains(&parent.attributes.uid);
     match is_own_choice || !edit.limits_inheritance {
         true => Ok(striping),
-        false => Ok(Striping { buffered: None, disjoint: None, ..striping }),
+        false => {
+            Ok(Striping { buffered: striping.buffered.filter(|&is_on| !is_on), disjoint: None, ..striping })
+        }
     }
 }
 

@@ -13,6 +13,8 @@ mod atimes;
 mod attributes;
 pub mod authored;
 mod cache;
+mod claimed_moves;
+mod claims;
 mod empty_copies;
 mod ended_runs;
 mod entries;
@@ -237,6 +239,10 @@ enum Change {
     /// See [`ended_runs`].
     EndRuns(protocol::namespace::EndRuns),
     FenceEndedRuns(FileId, protocol::namespace::EndRuns),
+    /// Stands for a move or a link that [`claimed_moves`] has refused.
+    Claimed(FileId),
+    AnnounceWriteBehind,
+    ReportLostClaims(FileId),
 }
 
 impl Change {
@@ -406,6 +412,14 @@ pub fn apply(tables: &mut Tables, command: Command) -> Result<Outcome, engine::E
         Change::RemoveDirectory(call) => encode(remove::directory(edit, &call.0)),
         Change::Rename(call) => encode(rename::rename(edit, call)),
         Change::Move(call, rank) => encode(rename::rename_and_list(edit, call).map(|moved| (moved, rank))),
+        Change::Claimed(file) => encode::<()>(Err(Refusal::Claimed(file).into())),
+        Change::ReportLostClaims(file) => {
+            encode(schema::Node::load(edit.tables, file).map(|_| claims::note_abandoned(edit.tables, file)))
+        }
+        Change::AnnounceWriteBehind => {
+            claims::note_use(edit.tables);
+            encode(Ok(()))
+        }
         Change::Recalling => encode::<()>(Err(Refusal::Recalling.into())),
         Change::Raced => encode::<()>(Err(Refusal::Raced.into())),
         Change::NoteReads(call) => encode(atimes::set(edit, call)),

@@ -88,6 +88,7 @@ pub fn finish(edit: &mut Edit, FinishRecode { copy, names }: FinishRecode) -> Re
     }
     xattr::copy_all(edit.tables, id, copy)?;
     super::lost_buffers::copy_all(edit.tables, id, copy)?;
+    super::claims::set_synchronous(edit.tables, copy, super::claims::is_synchronous(edit.tables, id)?)?;
     super::takeovers::copy_all(edit.tables, id, copy)?;
     node.attributes = Attributes { id: copy, mtime: node.attributes.mtime, ..original.attributes };
     if let (Detail::File { has_changed_owner: new, .. }, Detail::File { has_changed_owner: old, .. }) =

@@ -162,6 +162,7 @@ impl Node {
                     mtime_order,
                     buffered,
                     disjoint,
+                    takes_claims: super::claims::are_taken(tables, self.attributes.id)?,
                     only_owner,
                     closed,
                     allocation: super::allocation::bounds(tables, self.attributes.id)?,

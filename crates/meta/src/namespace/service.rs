@@ -373,7 +373,20 @@ impl Service {
                 }
                 Change::Create(call)
             }
-            Request::Link(call) => Change::Link(call),
+            Request::AddLink(call) => {
+                let is_claimed = |tables: &Tables| {
+                    super::claimed_moves::may_be_open(tables, call.link.id, call.flushed_under)
+                };
+                match !call.has_closed_claims && self.leader.peek(is_claimed)? {
+                    true => Change::Claimed(call.link.id),
+                    false => Change::Link(call.link),
+                }
+            }
+            Request::AnnounceWriteBehind(_) if self.leader.read(super::claims::is_in_use).await? => {
+                return Ok(wire::encode(&Answer::Ok(())));
+            }
+            Request::ReportLostClaims(call) => Change::ReportLostClaims(call.0),
+            Request::AnnounceWriteBehind(_) => Change::AnnounceWriteBehind,
             Request::Unlink(call) => Change::Unlink(call),
             Request::RemoveDirectory(call) => Change::RemoveDirectory(call),
             Request::Move(call) => return Ok(wire::encode(&Box::pin(self.rename(asker, call)).await?)),
@@ -466,7 +479,7 @@ impl Service {
     }
 
     async fn rename(&self, asker: Asker, call: Move) -> Result<Answer<Moved>, NotLeader> {
-        let Move { rename, mover, has_turn } = call;
+        let Move { rename, mover, has_turn, closed_claims, flushed_under } = call;
         if let Err(refusal) = Box::pin(self.surveyor.prepare_trees(&rename)).await? {
             return Ok(Err(refusal));
         }
@@ -474,7 +487,14 @@ impl Service {
             self.leader.peek(|tables| answer(rename::directories(tables, &rename)))?.unwrap_or_default();
         let subjects = directories.iter().map(|&(directory, _)| Subject::Place(directory)).collect();
         let admission = self.inode_leases.admit(subjects, mover, has_turn);
-        let change = admission.as_ref().map_or(Change::Recalling, |it| Change::Move(rename, it.rank));
+        let claimed = self.leader.peek(|tables| {
+            super::claimed_moves::first_in_rename(tables, &rename, flushed_under, &closed_claims)
+        })?;
+        // A refusal is committed too, so that the repetition of a move that has succeeded gets its first answer.
+        let change = match claimed {
+            Some(file) => Change::Claimed(file),
+            None => admission.as_ref().map_or(Change::Recalling, |it| Change::Move(rename, it.rank)),
+        };
         let (leases, (reply, replied)) = (self.inode_leases.clone(), oneshot::channel());
         let recall = move |outcome: &Bytes| {
             let moved: Answer<(Vec<(FileId, Place)>, _)> =

@@ -240,9 +240,11 @@ pub fn may_be_forgotten(tables: &Tables, file: &Node) -> Result<bool, Error> {
     Ok(made_in < era && token(tables, file.attributes.id)?.value.0 < era.base())
 }
 
-/// A forgotten writer counts as lapsed with the leases of its era.
+/// A forgotten writer counts as lapsed with the leases of its era. So does one that has lost claims, because only a writer with a
+/// higher token may release those.
 fn may_have_lapsed_writer(tables: &Tables, file: &Node) -> Result<bool, Error> {
     Ok(has_lapsed_writer(tables, file.attributes.id)?
+        || super::claims::has_abandoned(tables, file.attributes.id)?
         || may_be_forgotten(tables, file)? && !holds::has_lease_below(tables, history::era(tables)?.base())?)
 }
 
@@ -304,6 +306,7 @@ fn writers<'a>(
 }
 
 fn drop_lapsed(tables: &mut Tables, file: FileId) -> Result<(), Error> {
+    super::claims::forget_abandoned(tables, file)?;
     let lapsed = writers(tables, file, true).collect::<Result<Vec<_>, _>>()?;
     for writer in lapsed {
         tables.delete(WRITERS, &key(file, true, writer));

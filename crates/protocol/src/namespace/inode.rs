@@ -181,7 +181,7 @@ pub struct Striping {
     pub count: Option<u32>,
     /// One of the cluster's codes, for the whole file.
     pub code: Option<layout::Code>,
-    /// Whether every mount buffers writes to the file.
+    /// Whether every mount buffers writes to the file. `Some(false)` also keeps mounts from writing it behind.
     pub buffered: Option<bool>,
     /// Whether the user promises that no node reads or overwrites another's bytes before a sync, so that several may buffer.
     pub disjoint: Option<bool>,
@@ -235,6 +235,9 @@ pub struct Contents {
     pub buffered: bool,
     /// See [`Striping::disjoint`].
     pub disjoint: bool,
+    /// Whether it may be written behind, and so have [claims](crate::claim). It may not if no client of the cluster has ever
+    /// written behind, or if it was made with [`Striping::buffered`] turned off.
+    pub takes_claims: bool,
     /// Its owner, if it has never had another. No other user but root may read its records, because they can
     /// hold bytes that were overwritten or cut off before that user could read the file.
     pub only_owner: Option<u32>,

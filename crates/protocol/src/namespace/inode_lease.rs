@@ -109,6 +109,10 @@ pub struct Move {
     pub mover: Option<LeaseId>,
     /// Whether this is the rename that an [`AwaitTurn`] has reserved a turn for.
     pub has_turn: bool,
+    /// The files on which it has had every claim closed during this call: see [`Refusal::Claimed`](super::Refusal::Claimed).
+    pub closed_claims: Vec<FileId>,
+    /// Its lease, if it has flushed its own streams on what it moves, and has lost no claim.
+    pub flushed_under: Option<LeaseId>,
 }
 
 /// The reply to [`Move`].

@@ -104,7 +104,9 @@ crate::calls! {
         Allocate => Answer<()>,
         Make => Answer<Inode>,
         Create => Answer<Opened>,
-        Link => Answer<Inode>,
+        AddLink => Answer<Inode>,
+        AnnounceWriteBehind => Answer<()>,
+        ReportLostClaims => Answer<()>,
         Unlink => Answer<()>,
         RemoveDirectory => Answer<()>,
         Move => Answer<Moved>,
@@ -346,7 +348,27 @@ pub struct Opened {
     pub headrooms: Headrooms,
 }
 
-/// Gives an inode one more name.
+/// Comes before each lease of a client that writes behind. From the first on, renames and links may get [`Refusal::Claimed`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AnnounceWriteBehind;
+
+/// Says that this client has failed to close claims on a file. The next writer that opens it alone then gets a new fencing
+/// token, as after a writer's death, and so may release them.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReportLostClaims(pub FileId);
+
+/// Carries out a [`Link`], unless it is refused with [`Refusal::Claimed`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AddLink {
+    /// What to do.
+    pub link: Link,
+    /// As [`Move::flushed_under`].
+    pub flushed_under: Option<LeaseId>,
+    /// Whether it has had every claim on the file closed during this call.
+    pub has_closed_claims: bool,
+}
+
+/// Gives an inode one more name. It is sent in an [`AddLink`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Link {
     /// Anything but a directory.

@@ -19,7 +19,7 @@ impl Request {
             | Self::ExcludeWriters(_)
             | Self::FenceWriters(_)
             | Self::FinishRecode(_)
-            | Self::Link(_)
+            | Self::AddLink(_)
             | Self::LinkOrphan(_)
             | Self::Make(_)
             | Self::MakeLeased(_)
@@ -44,7 +44,8 @@ impl Request {
             | Self::WitnessCut(_) => true,
             // It only wraps a request that has been judged already.
             Self::Cached(_) => false,
-            Self::AwaitAcknowledgements(_)
+            Self::AnnounceWriteBehind(_)
+            | Self::AwaitAcknowledgements(_)
             | Self::AwaitCut(_)
             | Self::AwaitDoubts(_)
             | Self::AwaitNotices(_)
@@ -81,6 +82,7 @@ impl Request {
             | Self::RegainLocks(_)
             | Self::RenewLease(_)
             | Self::ReportLosses(_)
+            | Self::ReportLostClaims(_)
             | Self::ReportReuse(_)
             | Self::ResumeRuns(_)
             | Self::ResumeWriting(_)

@@ -107,6 +107,8 @@ pub enum Refusal {
     MayLackWrites,
     #[error("a node is writing its mapped pages back; try again")]
     Merging(crate::FileId),
+    #[error("another client may be writing the file behind, so its claims must be closed first")]
+    Claimed(crate::FileId),
 }
 
 impl Refusal {
@@ -130,9 +132,12 @@ impl Refusal {
             Self::NoXattr => libc::ENODATA,
             Self::XattrTooLong => libc::ERANGE,
             Self::TooManyXattrs | Self::NoSpace | Self::ServersFull | Self::DoesNotFit => libc::ENOSPC,
-            Self::WouldBlock | Self::Buffered(_) | Self::Unbarred(_) | Self::Unfenced | Self::Raced => {
-                libc::EAGAIN
-            }
+            Self::WouldBlock
+            | Self::Claimed(_)
+            | Self::Buffered(_)
+            | Self::Unbarred(_)
+            | Self::Unfenced
+            | Self::Raced => libc::EAGAIN,
             Self::InUse | Self::OtherNames | Self::OpenOnSilentMount => libc::EBUSY,
             Self::LinkAcrossQuota => libc::EXDEV,
             Self::OverQuota { .. } => libc::EDQUOT,

@@ -1,4 +1,5 @@
 //! What keeps clients' caches true.
 
+mod claim_watches;
 pub(crate) mod serving;
 pub(crate) mod watches;

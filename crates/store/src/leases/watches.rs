@@ -7,7 +7,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use cue::Cue;
-use futures::future::join_all;
+use futures::StreamExt;
+use futures::future::{join_all, ready};
+use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use protocol::quorum::MemberState;
 use protocol::size::Reach;
@@ -18,6 +20,7 @@ use protocol::{At, FileEvent, FileId, Header, RecordKind, Sabotage, Version, ove
 use tokio::sync::{Notify, oneshot};
 use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 
+use super::claim_watches::ClaimWatches;
 use crate::server::Server;
 
 /// How often sessions that have run out are looked for, while anyone asks.
@@ -51,7 +54,9 @@ impl LeaseHorizon {
 pub(crate) struct Watches {
     horizon: LeaseHorizon,
     sessions: BTreeMap<HolderId, Session>,
+    /// Those of readers.
     watches: BTreeMap<(WatchId, HolderId), Watch>,
+    claims: ClaimWatches,
     /// The bytes that are being recalled, or are about to be changed.
     changing: BTreeMap<(FileId, u64), Range<u64>>,
     changes: u64,
@@ -76,8 +81,24 @@ struct Session {
     epochs: BTreeSet<At>,
     unsent: Vec<(Notice, oneshot::Sender<()>)>,
     sent: Vec<oneshot::Sender<()>>,
+    /// Who waits to hear of a claim. Only a question that has been sent is answered, so no answer is older than its question.
+    unsent_questions: Vec<AwaitedAnswer>,
+    sent_questions: Vec<AwaitedAnswer>,
     has_notice: Arc<Notify>,
 }
+
+impl Session {
+    /// The result resolves once the watcher has acted on the notice, or the session has ended.
+    fn notify(&mut self, notice: Notice) -> oneshot::Receiver<()> {
+        let (sender, receiver) = oneshot::channel();
+        self.unsent.push((notice, sender));
+        self.has_notice.notify_one();
+        receiver
+    }
+}
+
+/// See [`store::AskHolder`].
+type AwaitedAnswer = (Version, oneshot::Sender<u64>);
 
 /// The notices of one change. Each resolves when it no longer holds the change up.
 #[derive(Default)]
@@ -115,6 +136,7 @@ impl Watches {
             horizon,
             sessions: BTreeMap::new(),
             watches: BTreeMap::new(),
+            claims: ClaimWatches::default(),
             changing: BTreeMap::new(),
             changes: 0,
             next_sweep: Instant::now(),
@@ -146,11 +168,9 @@ impl Watches {
 
     fn watch(&mut self, wanted: Wanted, at: At, file: FileId) -> Answer<&mut Watch> {
         let Wanted { session: id, serial, own, kind } = wanted;
-        let session = self.sessions.get_mut(&id).ok_or(Refusal::NotReady)?;
-        session.epochs.insert(at);
-        session.ends = self.horizon.extend();
+        let ends = self.prolong(id, at)?;
         let bytes_expire =
-            if sabotaged(Sabotage::NoLeaseMargin) { Instant::now() + READER_TERM } else { session.ends };
+            if sabotaged(Sabotage::NoLeaseMargin) { Instant::now() + READER_TERM } else { ends };
         let new = Watch { range: None, end: None, own, kind, bytes_expire };
         let watch = self.watches.entry((WatchId { file, serial }, id)).or_insert(new);
         // Lookups can overtake each other.
@@ -161,9 +181,18 @@ impl Watches {
         Ok(watch)
     }
 
+    /// For a session that is given a watch in this epoch. Returns its new end.
+    fn prolong(&mut self, session: HolderId, at: At) -> Answer<Instant> {
+        let session = self.sessions.get_mut(&session).ok_or(Refusal::NotReady)?;
+        session.epochs.insert(at);
+        session.ends = self.horizon.extend();
+        Ok(session.ends)
+    }
+
     pub(crate) fn release(&mut self, session: HolderId) {
         if self.sessions.remove(&session).is_some() {
             self.watches.retain(|(_, other), _| *other != session);
+            self.claims.remove_session(session);
         }
     }
 
@@ -173,7 +202,7 @@ impl Watches {
         if header.is_compaction() || header.is_under_claim() {
             return Told::default();
         }
-        self.tell((header.file, Kind::ToldAfterwards), (bytes_of(header), Cause::Write), written, |end| {
+        self.tell((header.file, Kind::ToldAfterwards), (header.in_file(), Cause::Write), written, |end| {
             Reach::from(header) > end
         })
     }
@@ -183,7 +212,7 @@ impl Watches {
         if let FileEvent::WriteBarrier(_) | FileEvent::Fenced(_) = event
             && !sabotaged(Sabotage::BarUnderClaim)
         {
-            return self.tell((file, Kind::Claim), (0..u64::MAX, Cause::Truncation), None, |_| false);
+            return self.take_from_holders(file, 0..u64::MAX, Cause::Truncation);
         }
         let file = (file, Kind::ToldAfterwards);
         match event {
@@ -203,7 +232,8 @@ impl Watches {
         file: FileId,
         range: Range<u64>,
     ) -> Answer<()> {
-        self.watch(Wanted { kind: Kind::Claim, ..wanted }, at, file)?.range = Some(range);
+        self.prolong(wanted.session, at)?;
+        self.claims.insert(wanted.session, WatchId { file, serial: wanted.serial }, range);
         Ok(())
     }
 
@@ -212,23 +242,50 @@ impl Watches {
         if header.kind != RecordKind::Write || sabotaged(Sabotage::StageUnderClaim) {
             return Told::default();
         }
-        self.tell((header.file, Kind::Claim), (bytes_of(header), Cause::Write), None, |_| false)
+        self.take_from_holders(header.file, header.in_file(), Cause::Write)
     }
 
-    /// See [`store::Recall`]. A holder is told to give up its whole claim, and only once until it has fetched that notice.
+    fn take_from_holders(&mut self, file: FileId, taken: Range<u64>, cause: Cause) -> Told {
+        let tell = |(session, watch, claimed): (HolderId, WatchId, Range<u64>)| {
+            let notice = Notice { watch, range: overlap(&claimed, &taken)?, cause };
+            Some(self.sessions.get_mut(&session)?.notify(notice))
+        };
+        Told(self.claims.overlapping(file, taken.clone()).filter_map(tell).collect())
+    }
+
+    /// See [`store::Recall`]. A holder is told to give up its whole claim.
     pub(crate) fn recall_claims(&mut self, store::Recall { file, range, is_probe }: store::Recall) -> bool {
+        self.tell_holders(file, range, (!is_probe).then_some(Cause::Write), |_| {})
+    }
+
+    /// Other claims may lie in what this one has released, so several holders may be asked. Only its own answers.
+    fn ask_holders(&mut self, call: store::AskHolder) -> FuturesUnordered<oneshot::Receiver<u64>> {
+        let answers = FuturesUnordered::new();
+        self.tell_holders(call.file, call.range, Some(Cause::Asked(call.claim)), |session| {
+            let (sender, receiver) = oneshot::channel();
+            session.unsent_questions.push((call.claim, sender));
+            answers.push(receiver);
+        });
+        answers
+    }
+
+    /// Tells the holders of claims on these bytes, each only once until it has fetched that notice. Returns whether there are any.
+    fn tell_holders(
+        &mut self,
+        file: FileId,
+        range: Range<u64>,
+        cause: Option<Cause>,
+        mut each: impl FnMut(&mut Session),
+    ) -> bool {
         self.sweep();
         let mut has_holder = false;
-        for (&(id, session), watch) in self.watches.range(keys_of(file)) {
-            let is_wanted =
-                |claimed: &Range<u64>| watch.kind == Kind::Claim && overlap(claimed, &range).is_some();
-            let claimed = watch.range.clone().filter(is_wanted);
-            let Some((range, session)) = claimed.zip(self.sessions.get_mut(&session)) else { continue };
-            let notice = Notice { watch: id, range, cause: Cause::Write };
-            if !is_probe && session.unsent.iter().all(|(unsent, _)| *unsent != notice) {
-                session.unsent.push((notice, oneshot::channel().0));
-                session.has_notice.notify_one();
+        for (session, watch, range) in self.claims.overlapping(file, range) {
+            let Some(session) = self.sessions.get_mut(&session) else { continue };
+            let notice = cause.map(|cause| Notice { watch, range, cause });
+            if let Some(notice) = notice.filter(|it| session.unsent.iter().all(|(unsent, _)| unsent != it)) {
+                drop(session.notify(notice));
             }
+            each(session);
             has_holder = true;
         }
         has_holder
@@ -236,12 +293,12 @@ impl Watches {
 
     /// No more claims than this are open through this server.
     pub(crate) fn claims_max(&self) -> usize {
-        self.watches.len()
+        self.claims.len()
     }
 
     /// Every file that is watched.
     pub(crate) fn files(&self) -> std::collections::BTreeSet<FileId> {
-        self.watches.keys().map(|(watch, _)| watch.file).collect()
+        self.watches.keys().map(|(watch, _)| watch.file).chain(self.claims.files()).collect()
     }
 
     /// Has watchers drop all the bytes of a file that has got its tombstone.
@@ -265,10 +322,7 @@ impl Watches {
                 watch.range.as_ref().map(|it| (changed.start.max(it.start)..changed.end.min(it.end), cause));
             let growth = watch.end.is_some_and(&may_pass).then_some((0..0, Cause::Growth));
             for (range, cause) in bytes.filter(|(range, _)| !range.is_empty()).into_iter().chain(growth) {
-                let (sender, receiver) = oneshot::channel();
-                session.unsent.push((Notice { watch: id, range, cause }, sender));
-                session.has_notice.notify_one();
-                told.push(receiver);
+                told.push(session.notify(Notice { watch: id, range, cause }));
             }
         }
         Told(told)
@@ -276,22 +330,38 @@ impl Watches {
 
     /// Returns what rings for the session's next notice, and the epochs that must still stand.
     fn renew(&mut self, renew: Renew) -> Answer<(Arc<Notify>, Vec<At>)> {
-        let Renew { session: id, is_first, has_dropped, ended, .. } = renew;
+        let Renew { session: id, is_first, has_dropped, ended, answers, .. } = renew;
         self.sweep();
         let ends = Instant::now() + SERVER_TERM;
         if is_first {
-            let (epochs, unsent, sent, has_notice) = Default::default();
-            self.sessions.entry(id).or_insert(Session { ends, epochs, unsent, sent, has_notice });
+            let (epochs, unsent, sent, has_notice, unsent_questions, sent_questions) = Default::default();
+            self.sessions.entry(id).or_insert(Session {
+                ends,
+                epochs,
+                unsent,
+                sent,
+                unsent_questions,
+                sent_questions,
+                has_notice,
+            });
         }
         let session = self.sessions.get_mut(&id).ok_or(Refusal::NoLease)?;
         session.ends = ends;
+        for (claim, asker) in session.sent_questions.drain(..) {
+            if let Some(&(_, end)) = answers.iter().find(|(answered, _)| *answered == claim) {
+                let _has_given_up = asker.send(end);
+            }
+        }
         if has_dropped {
             session.sent.clear();
         }
         if !session.epochs.is_empty() {
             self.horizon.extend();
         }
-        ended.into_iter().for_each(|watch| _ = self.watches.remove(&(watch, id)));
+        for watch in ended {
+            self.watches.remove(&(watch, id));
+            self.claims.remove(id, watch);
+        }
         Ok((session.has_notice.clone(), session.epochs.iter().copied().collect()))
     }
 
@@ -299,6 +369,7 @@ impl Watches {
         let session = self.sessions.get_mut(&session).ok_or(Refusal::NoLease)?;
         let (notices, senders): (_, Vec<_>) = session.unsent.drain(..).unzip();
         session.sent.extend(senders);
+        session.sent_questions.append(&mut session.unsent_questions);
         Ok(notices)
     }
 
@@ -306,7 +377,9 @@ impl Watches {
         let (now, before) = (Instant::now(), self.sessions.len());
         if now >= self.next_sweep {
             self.next_sweep = now + SWEEP;
-            self.sessions.retain(|_, session| now < session.ends);
+            for (ended, _) in self.sessions.extract_if(.., |_, session| now >= session.ends) {
+                self.claims.remove_session(ended);
+            }
         }
         if self.sessions.len() < before {
             self.watches.retain(|(_, session), _| self.sessions.contains_key(session));
@@ -319,10 +392,6 @@ fn keys_of(file: FileId) -> RangeInclusive<(WatchId, HolderId)> {
     key(0)..=key(u64::MAX)
 }
 
-fn bytes_of(header: &Header) -> Range<u64> {
-    header.chunk() + u64::from(header.range().start)..header.end()
-}
-
 impl Server {
     pub(crate) async fn renew(&self, renew: Renew) -> Answer<Vec<Notice>> {
         let Renew { session, kind, is_first, has_dropped, .. } = renew;
@@ -333,6 +402,11 @@ impl Server {
         }
         let _ = timeout(kind.renewal_wait(), has_notice.notified()).await;
         self.watches.lock().take_notices(session)
+    }
+
+    pub(crate) async fn ask_holder(&self, call: store::AskHolder) -> Option<u64> {
+        let mut answers = self.watches.lock().ask_holders(call).filter_map(|answer| ready(answer.ok()));
+        timeout(SERVER_TERM, answers.next()).await.ok()?
     }
 
     pub(crate) async fn tell_watchers(&self, call: TellWatchers) -> Vec<Answer<MemberState>> {
@@ -351,7 +425,7 @@ impl Server {
     /// The result must be finished before the step that stores the record. `written` is as for [`Watches::tell_of_record`].
     pub(crate) fn recall_record(&self, header: &Header, written: Option<Version>) -> Option<Recall> {
         (!header.is_compaction() && !header.is_under_claim() && !sabotaged(Sabotage::WriteUnderLease))
-            .then(|| self.recall(header.file, (bytes_of(header), Cause::Write), written))
+            .then(|| self.recall(header.file, (header.in_file(), Cause::Write), written))
     }
 
     /// The same for an event, even one that a peer has passed on: an answer would let it return.
@@ -426,6 +500,7 @@ mod tests {
                 is_first: true,
                 has_dropped: true,
                 ended: Vec::new(),
+                answers: Vec::new(),
             })
             .unwrap();
         let (at, columns) = (At { group: GroupId(0), epoch: Epoch::FIRST }, Seats::default());

@@ -156,7 +156,9 @@ impl Shard<'_, '_> {
         exempt: impl Fn(&Entry) -> bool,
     ) -> Result<Option<u32>> {
         let (summary, range) = (self.summary_for(header)?, header.range());
-        if overlap(&summary.bounds, &range).is_none() {
+        if overlap(&summary.bounds, &range).is_none()
+            || header.claim_terms().is_some() && protocol::sabotaged(protocol::Sabotage::ClaimOverData)
+        {
             return Ok(None);
         }
         let cut = self.cuts(header.file, header.chunk(), &(range.start..range.start + 1))?.pop();

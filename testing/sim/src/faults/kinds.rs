@@ -30,6 +30,8 @@ pub(crate) enum Fault {
     BlindSpot,
     /// A client dies, often with its last write delivered to only some members.
     ClientDeath,
+    /// A client that has just buffered a write under a claim dies, is paused or is cut off. Only plans with write-behind have it.
+    HolderLoss,
     FullDisk,
     FailingDisk,
     Growth,
@@ -90,6 +92,7 @@ impl Fault {
                 | Self::BadSectors
                 | Self::Partition
                 | Self::BlindSpot
+                | Self::HolderLoss
                 | Self::FullDisk
                 | Self::Unmounted
                 | Self::Restore

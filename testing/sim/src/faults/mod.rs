@@ -120,6 +120,11 @@ impl<'a> Faults<'a> {
 
     /// Waits for a moment at which a fault is likely to hurt. May name the machine to aim at.
     async fn await_cue(&self, fault: Fault) -> Option<Node> {
+        if fault == Fault::HolderLoss {
+            return timeout(AMBUSH, self.cluster.world.next_rare(Cue::WriteBufferedUnderAClaim))
+                .await
+                .ok()?;
+        }
         if self.cluster.plan.bent && (fault.is_loss() || self.dice.chance(0.5)) {
             let culprit = self.ambush(&bent::CUES).await;
             if self.dice.chance(0.5) {
@@ -158,6 +163,7 @@ impl<'a> Faults<'a> {
             | Fault::Partition
             | Fault::BlindSpot
             | Fault::ClientDeath
+            | Fault::HolderLoss
             | Fault::ClockJump => vec![],
             Fault::Pause | Fault::Resets | Fault::SlowLink => self.disturb([self.target(&machine)]),
             Fault::FullDisk => self.disturb([Target::Daemons, Target::Space]),
@@ -210,7 +216,8 @@ impl<'a> Faults<'a> {
                 let machine = if self.dice.chance(0.7) { self.client() } else { machine };
                 announce(fault, &machine).set_clock_error(self.dice.range(-HOUR_MILLIS..HOUR_MILLIS));
             }
-            Fault::ClientDeath => self.kill_client().await,
+            Fault::ClientDeath => self.kill_client(self.client()).await,
+            Fault::HolderLoss => self.strike_holder(culprit.unwrap_or_else(|| self.client()), time).await,
             Fault::FullDisk => {
                 let fill = |node: &Node| node.set_capacity(node.used() + self.dice.spread(0..=1 << 20));
                 during(fault, &daemon.node, time, fill, |node| node.set_capacity(Node::DEFAULT_CAPACITY))
@@ -275,6 +282,7 @@ impl<'a> Faults<'a> {
             // To trust the clocks is to rule out a freeze.
             1 if !self.cluster.plan.trusts_clocks => {
                 tracing::debug!(rare = Cue::MachineFrozen.text(), ?time, "freezes {machine:?}");
+                let _frozen = self.disturb([Target::Frozen(machine.name().clone())]);
                 machine.freeze(sleep(time)).await;
             }
             _ => {
@@ -339,8 +347,18 @@ impl<'a> Faults<'a> {
         paths.iter().for_each(|(from, to)| world.mend(from, to));
     }
 
-    async fn kill_client(&self) {
-        let victim = self.client();
+    async fn strike_holder(&self, holder: Node, time: Duration) {
+        match self.dice.range(0..3) {
+            0 => self.kill_client(holder).await,
+            1 => self.isolate(&holder).await,
+            _ => {
+                let _paused = self.disturb([self.target(&holder)]);
+                self.halt(&holder, time).await
+            }
+        }
+    }
+
+    async fn kill_client(&self, victim: Node) {
         let unreached: Vec<_> = self.machines().into_iter().filter(|_| self.dice.chance(0.3)).collect();
         self.cut(self.dice.millis(0..=100), |from, to| *from == victim && unreached.contains(to)).await;
         announce(Fault::ClientDeath, &victim).stop(self.dice.pick(&[Stop::Kill, Stop::PowerOff]));
@@ -348,8 +366,8 @@ impl<'a> Faults<'a> {
             victim.reset_connections(1.0);
         }
         self.workload.start_client(self.cluster, &victim);
-        if self.cluster.plan.gentle && self.cluster.plan.buffered {
-            // Opens wait for the dead client's permits until its lease lapses, so the fault is not over before then.
+        if self.cluster.plan.gentle && self.cluster.plan.needs_syncs() {
+            // Opens wait for the dead client's permits and writers until its lease lapses, so the fault is not over before then.
             sleep(client::namespace::LEASE_TIME).await;
         }
     }

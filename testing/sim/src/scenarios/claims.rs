@@ -1,11 +1,11 @@
 //! Staged troubles for writes that are buffered under claims. Each catches the sabotage of one rule.
 
-use client::namespace::{LEASE_TIME, ROOT};
-use client::{Client, Handle, Options};
+use client::namespace::{Credentials, LEASE_TIME, ROOT, RaiseBar, RenameMode};
+use client::{Client, Error, Handle, Options};
 use futures::FutureExt;
 use protocol::Sabotage;
 use simhost::{Dice, Node, Tracing};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::cluster::{Cluster, Role};
 use crate::scenario::stage;
@@ -27,8 +27,8 @@ pub(crate) fn spring(rule: Sabotage, seed: u64) -> Option<Report> {
     macro_rules! at {
         ($trouble:expr) => {
             stage(seed, Tracing::Off, plan, async |cluster: &_, _: &_| {
-                let scene = Scene::set(cluster).await;
-                let verdict = $trouble(&scene).await;
+                let mut scene = Scene::set(cluster).await;
+                let verdict = $trouble(&mut scene).await;
                 scene.clear().await;
                 verdict
             })
@@ -39,7 +39,15 @@ pub(crate) fn spring(rule: Sabotage, seed: u64) -> Option<Report> {
         Sabotage::BarUnderClaim => at!(rival_truncates),
         Sabotage::BufferAfterTerm => at!(rival_outwaits_a_paused_holder),
         Sabotage::ReadClaimAsHole => at!(rival_reads),
-        Sabotage::SizeWithoutClaims => at!(rival_measures),
+        Sabotage::SizeWithoutClaims | Sabotage::HideAcceptedWrites => at!(rival_measures),
+        Sabotage::ClaimOverData => at!(holder_dies_while_it_overwrites),
+        Sabotage::ReleaseAcceptedWrites => at!(holders_program_is_killed),
+        Sabotage::FlushOverLaterWrites => at!(rival_overwrites_a_buffered_write),
+        Sabotage::RenameOverClaims => at!(rival_renames_a_dead_holders_file),
+        Sabotage::LeaveLostStreams => at!(job_is_rerun),
+        Sabotage::ClaimWithoutRoom => at!(disks_fill_up),
+        Sabotage::FlushUnderBar => at!(holder_syncs_under_a_bar),
+        Sabotage::SyncAllWithoutStreams => at!(holder_dies_after_a_syncfs),
         Sabotage::ReleaseForNeighbour => at!(neighbour_syncs_beside_a_silent_holder),
         _ => return None,
     })
@@ -49,6 +57,7 @@ pub(crate) fn spring(rule: Sabotage, seed: u64) -> Option<Report> {
 struct Scene {
     clients: [Client; 2],
     machine: Node,
+    servers: Vec<Node>,
     holder: Handle,
     rival: Handle,
 }
@@ -65,13 +74,25 @@ impl Scene {
         let ((holder, first), (rival, second)) = (connect("holder").await, connect("rival").await);
         holder.write(0, &[1; STORED as usize]).await.expect("all is well");
         assert!(holder.stream(STORED, &[2; 100]).await.expect("all is well"), "the write is buffered");
-        Self { clients: [first, second], machine: cluster.world.node("holder"), holder, rival }
+        let servers = cluster.with_role(Role::Store).iter().map(|daemon| daemon.node.clone()).collect();
+        Self { clients: [first, second], machine: cluster.world.node("holder"), servers, holder, rival }
+    }
+
+    /// Runs `work` while the holder is stopped, which others cannot tell from its death.
+    async fn without_holder<T>(&self, work: impl Future<Output = T>) -> T {
+        self.machine.pause();
+        let outcome = work.await;
+        self.machine.resume();
+        sleep(LEASE_TIME).await;
+        outcome
     }
 
     async fn clear(self) {
         let Self { clients, holder, rival, .. } = self;
         drop((holder, rival));
-        clients[1].unlink(ROOT, b"stream").await.expect("all is well");
+        for name in ["stream", "other"] {
+            let _may_not_exist = clients[1].unlink(ROOT, name.as_bytes()).await;
+        }
         for client in clients {
             client.shutdown().await;
         }
@@ -119,8 +140,9 @@ async fn rival_reads(scene: &Scene) -> Result<(), Failure> {
 }
 
 async fn rival_measures(scene: &Scene) -> Result<(), Failure> {
-    let size = scene.rival.measure().await.expect("all is well").size;
-    demand(size == FRONTIER, "a size left a buffered write out")
+    let by_asking = scene.rival.measure_by_proxy().await.expect("all is well").size;
+    let by_recalling = scene.rival.measure().await.expect("all is well").size;
+    demand([by_asking, by_recalling] == [FRONTIER; 2], "a size left a buffered write out")
 }
 
 async fn neighbour_syncs_beside_a_silent_holder(scene: &Scene) -> Result<(), Failure> {
@@ -132,6 +154,86 @@ async fn neighbour_syncs_beside_a_silent_holder(scene: &Scene) -> Result<(), Fai
     demand(!found.is_ok_and(|bytes| *bytes != [2]), "a neighbour turned a buffered write into a hole")
 }
 
+async fn holder_dies_while_it_overwrites(scene: &Scene) -> Result<(), Failure> {
+    scene.holder.sync().await.expect("all is well");
+    for offset in (0..STORED).step_by(STORED as usize / 8) {
+        scene.holder.write(offset, &[3; STORED as usize / 8]).await.expect("all is well");
+    }
+    let found = scene.without_holder(scene.rival.read(0, FRONTIER as usize)).await;
+    demand(found.is_ok(), "bytes that had been synced were lost with a node")
+}
+
+async fn holders_program_is_killed(scene: &mut Scene) -> Result<(), Failure> {
+    scene.holder = scene.clients[0].create_path("other", Default::default()).await.expect("all is well");
+    sleep(LEASE_TIME).await;
+    let found = scene.without_holder(scene.rival.read(STORED, 100)).await;
+    demand(found.is_ok_and(|bytes| *bytes == [2; 100]), "a write was lost with its program")
+}
+
+async fn rival_overwrites_a_buffered_write(scene: &Scene) -> Result<(), Failure> {
+    scene.rival.write(STORED, b"last").await.expect("all is well");
+    scene.holder.sync().await.expect("all is well");
+    demand(scene.rival.read(STORED, 4).await.expect("all is well") == "last", "a flush undid a later write")
+}
+
+async fn rival_renames_a_dead_holders_file(scene: &Scene) -> Result<(), Failure> {
+    let publish = async {
+        let linked = scene.clients[1].link(scene.rival.id(), ROOT, b"other").await;
+        (linked, scene.clients[1].rename(ROOT, b"stream", ROOT, b"other", RenameMode::Replace).await)
+    };
+    let outcomes = scene.without_holder(publish).await;
+    let is_refused = matches!(outcomes, (Err(Error::ClaimLost(STORED)), Err(Error::ClaimLost(STORED))));
+    demand(is_refused, "a file that lacks writes got a new name")
+}
+
+async fn job_is_rerun(scene: &mut Scene) -> Result<(), Failure> {
+    scene.rival = scene.clients[1].create_path("other", Default::default()).await.expect("all is well");
+    let rerun = async {
+        sleep(LEASE_TIME * 2).await;
+        let file = scene.clients[1].open(scene.holder.id()).await.expect("all is well");
+        file.write_through(0, &[4; FRONTIER as usize]).await.expect("all is well");
+        file.sync().await.expect("all is well");
+        file.measure().await.expect("all is well").size
+    };
+    demand(scene.without_holder(rerun).await == FRONTIER, "a rerun left a file of the wrong size")
+}
+
+async fn disks_fill_up(scene: &Scene) -> Result<(), Failure> {
+    scene.holder.sync().await.expect("all is well");
+    scene.servers.iter().for_each(|server| server.set_capacity(server.used() + (1 << 20)));
+    let mut end = FRONTIER;
+    while scene.holder.write(end, &[5; STORED as usize]).await.is_ok() {
+        end += STORED;
+    }
+    let synced = scene.holder.sync().await;
+    scene.servers.iter().for_each(|server| server.set_capacity(Node::DEFAULT_CAPACITY));
+    demand(synced.is_ok(), "a write was buffered though the disks had no room for it")
+}
+
+async fn holder_syncs_under_a_bar(scene: &Scene) -> Result<(), Failure> {
+    // Nothing follows the bar, as when a truncate's caller has died.
+    let raise = RaiseBar {
+        id: scene.rival.id(),
+        size: 0,
+        caller: Credentials::ROOT,
+        open_for_writing: false,
+        lease: None,
+        missed: 0,
+        has_fenced: true,
+        shortens_by: None,
+    };
+    scene.clients[1].meta().call(raise).await.expect("all is well").expect("all is well");
+    let synced = timeout(SECOND, scene.holder.drain()).await;
+    sleep(LEASE_TIME).await;
+    demand(synced.is_ok(), "a flush waited for a bar")
+}
+
+async fn holder_dies_after_a_syncfs(scene: &Scene) -> Result<(), Failure> {
+    scene.clients[0].sync_all().await.expect("all is well");
+    let found = scene.without_holder(scene.rival.read(STORED, 100)).await;
+    demand(found.is_ok(), "a write was lost after a syncfs")
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -141,7 +243,7 @@ mod tests {
         let reports =
             Sabotage::ALL.iter().flat_map(|&rule| (0..3).filter_map(move |seed| spring(rule, seed)));
         let outcomes = Vec::from_iter(reports.map(|report| report.outcome.map_err(|it| it.to_string())));
-        assert_eq!(outcomes.len(), 6 * 3);
+        assert_eq!(outcomes.len(), 15 * 3);
         assert_eq!(outcomes.into_iter().find_map(Result::err), None);
     }
 }

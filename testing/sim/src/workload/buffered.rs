@@ -14,6 +14,10 @@ impl Workload {
     pub(crate) fn check(&self) -> Result<Summary, Violation> {
         let ledger = self.0.ledger.lock();
         checker::check_late_names(&ledger.history)?;
+        if self.0.plan.writes_behind {
+            let leeways = super::streams::Judge { workload: self, ledger: &ledger }.leeways();
+            return checker::check_streams(&ledger.history, &leeways);
+        }
         if !self.0.plan.buffered {
             let summary = checker::check(&ledger.history)?;
             return checker::check_growth(&ledger.history).map(|()| summary);
@@ -38,7 +42,7 @@ impl Worker {
                 self.sync().await;
                 self.access = dice
                     .weighted(&[(2, Access::WRITE), (u32::from(deed == Deed::Reopen), Access::READ_WRITE)]);
-                self.open = None;
+                self.close();
                 let opened = self.perform(Deed::Reopen, dice).await;
                 if self.access == Access::WRITE && dice.chance(0.8) {
                     self.declare_disjoint().await;
@@ -55,7 +59,9 @@ impl Worker {
         }
         if dice.chance(0.3) {
             self.sync().await?;
-            self.open = self.open.take().filter(|_| dice.chance(0.5));
+            if self.open.is_some() && !dice.chance(0.5) {
+                self.close();
+            }
         }
         Some(())
     }
@@ -67,14 +73,14 @@ impl Worker {
 
     /// Unbuffered files need no sync.
     pub(crate) async fn sync(&self) -> Option<()> {
-        let Some((handle, file)) = self.file().filter(|_| self.workload.0.plan.buffered) else {
+        let Some((handle, file)) = self.file().filter(|_| self.workload.0.plan.needs_syncs()) else {
             return Some(());
         };
         self.record(Call::Sync { file }, handle.sync(), done).await
     }
 
     /// Opens the file once more on this node, to read.
-    async fn second_descriptor(&self) -> Option<Self> {
+    pub(super) async fn second_descriptor(&self) -> Option<Self> {
         let mut reader = Self::new(&self.workload, self.client.clone(), self.number);
         reader.access = Access::READ;
         let open = self.client.open_for(self.open.as_ref()?.id(), reader.access);

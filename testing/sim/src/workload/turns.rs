@@ -37,7 +37,7 @@ impl Worker {
             };
         }
         // Closing the descriptor releases the lock.
-        self.open = None;
+        self.close();
         Some(())
     }
 

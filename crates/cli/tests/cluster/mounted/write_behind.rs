@@ -12,17 +12,17 @@ const CALL: usize = 8192;
 /// A file's name, the flags of its open, and what its writer does last.
 type Ending<'a> = (&'a str, i32, &'a dyn Fn(&File));
 
-fn write_in_calls(file: &File, start: usize, bytes: &[u8]) {
+pub(super) fn write_in_calls(file: &File, start: usize, bytes: &[u8]) {
     for (nth, call) in bytes.chunks(CALL).enumerate() {
         file.write_all_at(call, (start + nth * CALL) as u64).unwrap();
     }
 }
 
-fn launch_behind() -> Cluster {
+pub(super) fn launch_behind() -> Cluster {
     launch(&["--write-behind", "--ignore-syncfs"])
 }
 
-fn records(cluster: &Cluster, path: &str) -> usize {
+pub(super) fn records(cluster: &Cluster, path: &str) -> usize {
     let report = cluster.run(&["fsck", "--json", path]).unwrap();
     serde_json::from_str::<serde_json::Value>(&report).unwrap()["records"].as_u64().unwrap() as usize
 }

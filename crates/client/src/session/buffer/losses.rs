@@ -78,6 +78,11 @@ impl Losses {
         }
     }
 
+    /// For a stream's loss. Later descriptors need no word of it, because the servers know which bytes it took.
+    pub fn fail_open_descriptors(&mut self, error: Error) {
+        (self.count, self.latest) = (self.count + 1, Some(error));
+    }
+
     /// When the last lost write was accepted, unless the service has been asked since.
     pub fn undated(&self) -> Option<Moment> {
         self.accepted_at.filter(|_| self.epochs.is_empty())

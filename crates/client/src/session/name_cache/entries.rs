@@ -231,7 +231,7 @@ impl Entries {
             Request::Make(call) => self.change(&[&call.place], None),
             Request::MakeLeased(call) => self.change(&[&call.0.place], None),
             Request::Create(call) => self.change(&[&call.place], None),
-            Request::Link(call) => self.change(&[&call.place], Some(call.id)),
+            Request::AddLink(call) => self.change(&[&call.link.place], Some(call.link.id)),
             Request::Unlink(call) => self.change(&[&call.0], None),
             Request::RemoveDirectory(call) => self.change(&[&call.0], None),
             Request::Move(call) => self.change(&[&call.rename.from, &call.rename.to], None),

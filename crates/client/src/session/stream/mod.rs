@@ -4,6 +4,9 @@
 //! next must begin. A write there returns from memory if the stream's claims cover it. Any other write goes to the servers,
 //! as does every read and `stat`. The servers order those against the claims, so nothing here lays bytes over a read.
 //!
+//! A large write that begins no such run, like a rank's part of one variable, gets a stream of its own. That claims just the call's
+//! bytes, so the call waits for two rounds of headers and not for its data.
+//!
 //! | File | Job |
 //! |---|---|
 //! | `mod.rs` | The calls of a [`Handle`] |
@@ -12,6 +15,7 @@
 //! | `backlog.rs` | Bounds how far one stream runs ahead of the servers |
 //! | `state.rs` | Accepts a write into the records that are being filled |
 //! | `task.rs` | Claims ahead, flushes, and ends the stream |
+//! | `losses.rs` | Says who must hear of a claim that could not be closed |
 //!
 //! Invariants:
 //!
@@ -22,18 +26,21 @@
 //! Lock order: the session's state, [`table::Streams`], a stream's state.
 
 mod backlog;
+mod losses;
 pub(super) mod memory;
 mod state;
 pub(super) mod table;
 mod task;
 
+use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use tokio::time::timeout;
 
 use super::Handle;
-use crate::{Buffering, Result};
+use crate::{Buffering, Error, Result};
 use state::{Offer, Stream, Writer};
 
 /// A larger write goes to the servers, where it is pipelined anyway.
@@ -44,7 +51,9 @@ const RECHECK: Duration = Duration::from_millis(20);
 impl Handle {
     /// Whether this descriptor's sequential writes may be buffered under claims: see [`crate::Options::write_behind`].
     pub fn writes_behind(&self) -> bool {
-        self.0.watch.session.stream_memory.is_some() && self.buffering() == Buffering::None
+        self.0.watch.session.stream_memory.is_some()
+            && self.0.watch.buffer.streams.are_allowed()
+            && self.buffering() == Buffering::None
     }
 
     /// Whether a write at this offset would go on with a stream, so that [`Self::stream`] is likely to take it.
@@ -81,9 +90,39 @@ impl Handle {
 
     /// For `fsync` and `close`: see [`data::File::end_lost_streams`].
     pub async fn end_lost_streams(&self) -> Result<()> {
-        match self.0.watch.standing.get().filter(|_| self.writes_behind()) {
+        match self.0.watch.standing.get().filter(|_| self.0.watch.buffer.streams.are_allowed()) {
             Some(standing) => Box::pin(self.file().end_lost_streams(standing.first_token)).await,
             None => Ok(()),
+        }
+    }
+
+    /// For `fsync`. A node that has not changed the file can only be asking about others' writes, as `sync FILE` does. One that
+    /// has answers for its own alone, or one rank's sync would end every other rank's stream, and fail in the middle of a rerun.
+    pub(super) async fn close_claims_unless_writing(&self) -> Result<()> {
+        let watch = &self.0.watch;
+        let has_changed = watch.standing.get().is_some_and(|standing| standing.has_changed.load(SeqCst));
+        if has_changed || !watch.buffer.streams.are_allowed() {
+            return Ok(());
+        }
+        Box::pin(self.file().close_claims()).await
+    }
+
+    /// Repeats a read that has met a lost claim, for MPI-IO's *data sieving*. That write-locks a range, reads it, changes
+    /// parts, and writes all of it back. So a rerun could never write over lost bytes unless it read them as zeros.
+    pub(super) async fn read_for_sieving(&self, offset: u64, out: &mut [u8], lost: u64) -> Result<usize> {
+        let watch = &self.0.watch;
+        let is_locked = |range: &Range<u64>| {
+            let state = watch.session.state.lock();
+            state
+                .files
+                .get(&watch.id)
+                .is_some_and(|open| open.holdings.is_write_locked(watch.descriptor, range))
+        };
+        match watch.standing.get().filter(|_| is_locked(&(lost..lost + 1))) {
+            Some(standing) => {
+                self.file().read_over_lost_claims((offset, out), standing.first_token, is_locked).await
+            }
+            None => Err(Error::ClaimLost(lost)),
         }
     }
 
@@ -110,7 +149,8 @@ impl Handle {
         if state.is_ending || state.files.get(&watch.id).is_none_or(|open| open.permit.is_some()) {
             return Ok(None);
         }
-        let stream = watch.buffer.streams.begin_if_due(watch.descriptor.0, offset, length as u64);
+        let stream =
+            watch.buffer.streams.begin_if_due(watch.descriptor.0, offset, length as u64, self.layout());
         Ok(stream.inspect(|stream| watch.session.host.detach(stream.clone().run(self.clone()))))
     }
 

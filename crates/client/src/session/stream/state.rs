@@ -60,6 +60,8 @@ pub(super) struct State {
     pub phase: Phase,
     pub start: u64,
     pub frontier: u64,
+    /// If the stream is for a single call, where that ends.
+    pub call_end: Option<u64>,
     /// How far the last write that was offered reaches, and when that was.
     pub wanted: u64,
     pub last_offer: Instant,
@@ -143,11 +145,12 @@ fn record_at(layout: &Layout, rest: Range<u64>) -> Range<u64> {
 }
 
 impl Stream {
-    pub fn new(descriptor: u64, start: u64) -> Self {
+    pub fn new(descriptor: u64, start: u64, call_end: Option<u64>) -> Self {
         let state = State {
             phase: Phase::Accepting,
             start,
             frontier: start,
+            call_end,
             wanted: start + 1,
             last_offer: Instant::now(),
             claims: VecDeque::new(),
@@ -163,7 +166,7 @@ impl Stream {
 
     pub fn goes_on_at(&self, offset: u64) -> bool {
         let state = self.state.lock();
-        state.phase < Phase::Retired && state.frontier == offset
+        state.phase < Phase::Retired && state.frontier == offset && state.call_end != Some(offset)
     }
 
     pub fn stalled_for(&self) -> Duration {
@@ -186,6 +189,11 @@ impl Stream {
         let (state, end) = (&mut *self.state.lock(), offset + bytes.len() as u64);
         match state.phase {
             _ if state.frontier != offset => return Offer::Refused,
+            // The caller that the claims are for has gone, and this is another.
+            Phase::Accepting if state.call_end.is_some_and(|claimed| claimed != end) => {
+                self.stop_accepting(state);
+                return Offer::Wait;
+            }
             Phase::Accepting => (state.wanted, state.last_offer) = (end, Instant::now()),
             Phase::Releasing => return Offer::Wait,
             Phase::Retired | Phase::Ended => return Offer::Refused,
@@ -218,6 +226,7 @@ impl Stream {
             record.accepted.note(state.frontier, uptime);
             record.bytes.push(part);
             state.frontier += part.len() as u64;
+            record.claim.note_accepted(state.frontier);
             if state.frontier < record.room.end {
                 state.filling = Some(record);
             } else {
@@ -238,11 +247,11 @@ impl Stream {
         self.news.notify_one();
     }
 
-    /// Returns its frontier, and how many writes it has accepted.
-    pub fn retire(&self) -> (u64, u32) {
+    /// Returns its frontier, how many writes it has accepted, and whether it was for a single call.
+    pub fn retire(&self) -> (u64, u32, bool) {
         let state = &mut *self.state.lock();
         state.phase = Phase::Retired;
-        (state.frontier, state.writes)
+        (state.frontier, state.writes, state.call_end.is_some())
     }
 
     /// Returns once it has flushed and released everything, or has failed to.

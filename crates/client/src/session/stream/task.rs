@@ -7,19 +7,19 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use data::Claim;
+use data::{Claim, Purpose};
 use futures::FutureExt;
 use futures::StreamExt;
 use futures::future::{BoxFuture, OptionFuture, join_all};
 use futures::stream::FuturesUnordered;
 use layout::{Layout, MAX_FILE_SIZE};
 use protocol::claim::CHUNKS_AHEAD_MAX;
+use protocol::{Sabotage, sabotaged};
 use tokio::time::{Instant, sleep};
 
 use super::state::{Phase, Record, State, Stream};
+use crate::File;
 use crate::session::Handle;
-use crate::session::handle::Watch;
-use crate::{Error, File};
 
 /// A stream ends once it has had no write for this long.
 const IDLE_MAX: Duration = Duration::from_secs(2);
@@ -33,7 +33,7 @@ impl State {
     /// write in one burst. More would only reach into the next rank's slab, and each such claim must be stored and then released.
     fn next_claims(&self, layout: &Layout) -> Vec<u64> {
         let ahead = self.backlog.limit().min(2 * (self.frontier - self.start));
-        let goal = self.wanted.max(self.frontier + ahead).min(MAX_FILE_SIZE);
+        let goal = self.call_end.unwrap_or(self.wanted.max(self.frontier + ahead).min(MAX_FILE_SIZE));
         let starts = successors(Some(self.claimed_until()), |&start| Some(layout.chunk_at(start).end));
         let most = if self.is_blocked { 0 } else { (CHUNKS_AHEAD_MAX + 1).saturating_sub(self.claims.len()) };
         starts.take(most).take_while(|&start| start < goal).collect()
@@ -53,14 +53,18 @@ impl Stream {
         loop {
             {
                 let state = &mut *self.state.lock();
-                if state.phase > Phase::Accepting || state.has_lost_a_claim() || state.wants_too_many_claims()
+                if state.phase > Phase::Accepting
+                    || state.call_end == Some(state.frontier)
+                    || state.has_lost_a_claim()
+                    || state.wants_too_many_claims()
                 {
                     break;
                 }
                 let starts =
                     if reserving.is_none() { state.next_claims(handle.layout()) } else { Vec::new() };
                 if !starts.is_empty() {
-                    reserving = Some(Box::pin(self.reserve(handle.file(), starts, state.frontier)));
+                    let purpose = state.call_end.map_or(Purpose::Forecast(state.frontier), Purpose::Call);
+                    reserving = Some(Box::pin(self.reserve(handle.file(), starts, purpose)));
                 }
             }
             tokio::select! {
@@ -101,10 +105,10 @@ impl Stream {
     }
 
     /// Reserves chunks from these offsets on, all at once. Returns the claims up to the first gap, and whether there was one.
-    async fn reserve(&self, file: &File, starts: Vec<u64>, anchor: u64) -> (Vec<Arc<Claim>>, bool) {
+    async fn reserve(&self, file: &File, starts: Vec<u64>, purpose: Purpose) -> (Vec<Arc<Claim>>, bool) {
         let mut claims = Vec::new();
         for claim in
-            join_all(starts.into_iter().map(|start| file.reserve(start, anchor, self.news.clone()))).await
+            join_all(starts.into_iter().map(|start| file.reserve(start, purpose, self.news.clone()))).await
         {
             let Some(claim) = claim else { return (claims, true) };
             let Range { start, end } = claim.range();
@@ -121,20 +125,17 @@ impl Stream {
         let (frontier, claims) = {
             let state = &mut *self.state.lock();
             self.stop_accepting(state);
-            if let Some(last) = state.filling.take() {
-                self.flush(state, handle, last);
+            match state.filling.take() {
+                Some(last) if sabotaged(Sabotage::ReleaseAcceptedWrites) => state.frontier = last.room.start,
+                Some(last) => self.flush(state, handle, last),
+                None => {}
             }
             (state.frontier, mem::take(&mut state.claims))
         };
         let release = async |claim: Arc<Claim>| {
             if let Err(error) = claim.release_from(frontier).await {
                 // No write is lost, but readers cannot tell that.
-                note_loss(
-                    &handle.0.watch,
-                    handle.file(),
-                    error,
-                    frontier.max(claim.range().start)..claim.range().end,
-                );
+                handle.note_lost_claim(error, frontier.max(claim.range().start)..claim.range().end);
             }
         };
         join_all(claims.into_iter().map(release)).await;
@@ -147,13 +148,15 @@ impl Stream {
         }
         state.in_flight += 1;
         let departure = state.backlog.depart(record.room.start..state.frontier.min(record.room.end));
-        let (stream, watch, file) = (self.clone(), handle.0.watch.clone(), handle.file().clone());
+        let (stream, owner) = (self.clone(), handle.clone());
         handle.0.watch.session.host.detach(async move {
             let Record { claim, bytes, charge, accepted, .. } = record;
             let range = bytes.range();
             let outcome = claim.flush(bytes, accepted).await;
             drop((claim, charge));
-            let has_failed = outcome.map_err(|error| note_loss(&watch, &file, error, range.clone())).is_err();
+            let has_failed = outcome.map_err(|error| owner.note_lost_claim(error, range.clone())).is_err();
+            // The descriptor must be closed by the time that its stream has ended.
+            drop(owner);
             let state = &mut *stream.state.lock();
             if has_failed {
                 stream.stop_accepting(state);
@@ -164,17 +167,4 @@ impl Stream {
             stream.progress.notify_waiters();
         });
     }
-}
-
-/// Makes this client's syncs fail. Other nodes need no word, because they find the bytes still claimed.
-fn note_loss(watch: &Watch, file: &File, error: Error, range: Range<u64>) {
-    tracing::warn!(%error, file = %watch.id, ?range, "could not close a claim, so its bytes are lost");
-    let state = &mut *watch.session.state.lock();
-    // The file's later runs on this node go on.
-    let ended_run = watch.run.get().filter(|_| matches!(error, Error::Fenced));
-    let error = Some(error).filter(|_| ended_run.inspect(|run| run.lose_writes()).is_none());
-    let moment = state.lease.map(|lease| (watch.session.host.uptime(), lease));
-    watch.buffer.losses(|losses| losses.add(error, std::iter::once(range), file.learnt().0, moment));
-    state.note_spoilt(watch.id);
-    watch.session.lease_news.notify_waiters();
 }

@@ -301,7 +301,7 @@ impl Cache for Pages {
         match cause {
             Cause::Truncation => self.state.lock().unwritten.cut(range.start),
             Cause::Lapse => self.state.lock().lapses += 1,
-            Cause::Write | Cause::Growth => {}
+            Cause::Write | Cause::Growth | Cause::Asked(_) => {}
         }
         self.evict_pages(range, cause)
     }
@@ -311,7 +311,7 @@ impl Pages {
     pub(super) fn evict_pages(self: Arc<Self>, range: Range<u64>, cause: Cause) -> BoxFuture<'static, ()> {
         let follow = OptionFuture::from(match cause {
             Cause::Growth | Cause::Lapse => self.follower.get().and_then(|follow| follow(cause)),
-            Cause::Write | Cause::Truncation => None,
+            Cause::Write | Cause::Truncation | Cause::Asked(_) => None,
         });
         if cause == Cause::Growth {
             return self.write_backs.during(follow.map(drop)).map(drop).boxed();

@@ -67,6 +67,9 @@ pub fn subjects(tables: &Tables, change: &Change) -> Result<Vec<FileId>, Error> 
         | Change::BuryAbandoned(..)
         | Change::NoSpace
         | Change::Recalling
+        | Change::Claimed(_)
+        | Change::AnnounceWriteBehind
+        | Change::ReportLostClaims(_)
         | Change::Raced
         | Change::Retake(_)
         | Change::Exchange(_)

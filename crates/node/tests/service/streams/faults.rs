@@ -7,7 +7,7 @@ use cue::Cue;
 use super::*;
 
 /// Leaves half a MiB buffered after `start`, and kills its holder.
-async fn die_while_buffering(site: &Site, holder: &Client, start: u64) -> Handle {
+pub(super) async fn die_while_buffering(site: &Site, holder: &Client, start: u64) -> Handle {
     let file = open(holder).await;
     buffer(&file, start..start + MIB / 2).await;
     site.world.node("holder").kill();

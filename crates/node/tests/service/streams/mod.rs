@@ -4,10 +4,11 @@
 mod faults;
 mod flow;
 mod random;
+mod reruns;
 
 use std::ops::Range;
 
-use client::namespace::{Access, OpenOptions, ROOT, RenameMode};
+use client::namespace::{Access, OpenOptions, ROOT, RenameMode, Striping};
 use client::{Client, Handle, Options, Sought};
 use futures::FutureExt;
 use futures::future::join_all;
@@ -134,6 +135,61 @@ fn a_read_or_a_stat_on_either_node_sees_buffered_bytes_and_the_stream_goes_on() 
             assert_eq!(write(&file, 0, end..end + 16 * CALL, CALL).await, 15);
             end += 16 * CALL;
         }
+    });
+}
+
+#[test]
+fn a_stat_by_name_covers_buffered_bytes_and_makes_no_write_wait() {
+    for proxy_above in [0, usize::MAX] {
+        with_two_clients(async |site, holder, _| {
+            let other = site.client_with("lister", Options { proxy_above, ..Options::default() }).await;
+            let file = open(&holder).await;
+            // Only a file beyond its first group is measured by a proxy.
+            let mut end = 8 * MIB + MIB / 4;
+            buffer(&file, 8 * MIB..end).await;
+            for lister in [&other, &holder, &other] {
+                assert_eq!(lister.stat(file.id()).await.unwrap().size, end);
+                assert_eq!(write(&file, 0, end..end + 2 * CALL, CALL).await, 2);
+                end += 2 * CALL;
+            }
+        });
+    }
+}
+
+#[test]
+fn a_large_call_for_each_variable_claims_just_its_own_bytes() {
+    with_two_clients(async |site, holder, other| {
+        let (ranks, call) = ([open(&holder).await, open(&other).await], MIB / 3);
+        for nth in 0..12 {
+            let (start, rank) = (nth * call, &ranks[nth as usize % 2]);
+            let bytes = pattern(0, start..start + call);
+            let is_buffered = rank.stream(start, &bytes).await.unwrap();
+            assert_eq!(is_buffered, nth >= 2, "only a descriptor's first write is stored at once");
+            if !is_buffered {
+                rank.write_through(start, &bytes).await.unwrap();
+            }
+        }
+        sleep(seconds(1)).await;
+        for node in ["holder", "other"] {
+            site.world.node(node).kill();
+        }
+        assert_same(&read_all(&open(&site.client("third").await).await).await, &pattern(0, 0..12 * call));
+    });
+}
+
+#[test]
+fn a_file_in_a_directory_with_buffering_turned_off_is_not_written_behind() {
+    with_two_clients(async |_, holder, other| {
+        holder
+            .set_default_striping(ROOT, Striping { buffered: Some(false), ..Striping::default() })
+            .await
+            .unwrap();
+        let made = open(&holder).await;
+        let opened = other.open(made.id()).await.unwrap();
+        assert_eq!(
+            write(&made, 0, 0..MIB / 2, CALL).await + write(&opened, 0, MIB..MIB * 3 / 2, CALL).await,
+            0
+        );
     });
 }
 

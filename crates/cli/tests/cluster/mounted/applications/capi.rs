@@ -8,7 +8,7 @@ use super::super::succeed;
 use super::{Site, library};
 use crate::fixture::{json, launch};
 
-fn install_and_build(site: &Site, source: &str) -> impl Fn() -> Command {
+pub(super) fn install_and_build(site: &Site, source: &str) -> impl Fn() -> Command + use<> {
     let program = site.build(&format!(
         "mkdir -p lib/pkgconfig; cp -r $2/crates/capi/include .; cp $2/crates/capi/stripeline.pc lib/pkgconfig
          ln -s '{}' lib

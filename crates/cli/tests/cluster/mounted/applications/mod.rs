@@ -16,6 +16,7 @@ mod small_pieces;
 mod surroundings;
 mod unasked;
 mod wiretap;
+mod write_behind;
 
 use std::fs::{self, Permissions};
 use std::io::{BufRead, BufReader, Write};

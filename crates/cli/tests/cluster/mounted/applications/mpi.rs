@@ -20,9 +20,9 @@ enum Door {
 
 /// How a job does its I/O: by which door, and with which of Open MPI's two implementations of MPI-IO.
 #[derive(Clone, Copy, Debug)]
-struct Way(Door, &'static str);
+pub(super) struct Way(Door, &'static str);
 
-const WAYS: [Way; 4] = [
+pub(super) const WAYS: [Way; 4] = [
     Way(Door::Fuse, "romio321"),
     Way(Door::Fuse, "ompio"),
     Way(Door::Preload, "romio321"),
@@ -41,7 +41,7 @@ impl Way {
 
 impl Site {
     /// Each rank starts in one of the mounts, and ROMIO has an aggregator in each.
-    fn mpirun(&self, Way(door, io): Way, ranks: usize, program: &Path) -> Command {
+    pub(super) fn mpirun(&self, Way(door, io): Way, ranks: usize, program: &Path) -> Command {
         let hints = self.workshop.path().join("hints");
         fs::write(&hints, "cb_config_list *:*\ncb_nodes 2\n").unwrap();
         let mut job = Command::new("mpirun");

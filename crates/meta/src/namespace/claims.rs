@@ -1,0 +1,55 @@
+//! What the service knows of write-behind. [Claims](protocol::claim) themselves are only on the storage servers.
+
+use engine::{Error, Table, Tables};
+use protocol::FileId;
+
+/// It has a row once any client has said that it writes behind. Until then no file has claims.
+const IS_IN_USE: Table<(), ()> = Table::new(204);
+/// The files whose writes are never buffered under claims: see [`protocol::namespace::Contents::takes_claims`].
+const SYNCHRONOUS: Table<u64, ()> = Table::new(205);
+/// The files on which a live client has given up claims that it could not close.
+const ABANDONED: Table<u64, ()> = Table::new(206);
+
+pub fn is_in_use(tables: &Tables) -> Result<bool, Error> {
+    Ok(tables.get(IS_IN_USE, &())?.is_some())
+}
+
+pub fn note_use(tables: &mut Tables) {
+    tables.put(IS_IN_USE, &(), &());
+}
+
+pub fn are_taken(tables: &Tables, file: FileId) -> Result<bool, Error> {
+    Ok(is_in_use(tables)? && !is_synchronous(tables, file)?)
+}
+
+/// Whether a writer has [reported](protocol::namespace::ReportLostClaims) lost claims since the file was last fenced.
+pub fn has_abandoned(tables: &Tables, file: FileId) -> Result<bool, Error> {
+    Ok(tables.get(ABANDONED, &file.0)?.is_some())
+}
+
+/// The file must exist.
+pub fn note_abandoned(tables: &mut Tables, file: FileId) {
+    tables.put(ABANDONED, &file.0, &());
+}
+
+/// For a file that is being fenced or buried.
+pub fn forget_abandoned(tables: &mut Tables, file: FileId) -> Result<(), Error> {
+    if has_abandoned(tables, file)? {
+        tables.delete(ABANDONED, &file.0);
+    }
+    Ok(())
+}
+
+pub fn is_synchronous(tables: &Tables, file: FileId) -> Result<bool, Error> {
+    Ok(tables.get(SYNCHRONOUS, &file.0)?.is_some())
+}
+
+/// For a new file, a migration's copy, or a file that is being buried.
+pub fn set_synchronous(tables: &mut Tables, file: FileId, wanted: bool) -> Result<(), Error> {
+    match (is_synchronous(tables, file)?, wanted) {
+        (false, true) => tables.put(SYNCHRONOUS, &file.0, &()),
+        (true, false) => tables.delete(SYNCHRONOUS, &file.0),
+        _ => {}
+    }
+    Ok(())
+}

@@ -1,0 +1,137 @@
+//! What other nodes, and a job that is run again, can do with a file whose holder has lost its claims.
+
+use client::Error;
+use client::namespace::{LEASE_TIME, Lock, LockFamily, LockMode, LockOwner};
+
+use super::faults::die_while_buffering;
+use super::*;
+
+fn lock(mode: LockMode, bytes: Range<u64>) -> Lock {
+    Lock {
+        family: LockFamily::Range,
+        owner: LockOwner(1),
+        mode,
+        range: bytes.start..=bytes.end - 1,
+        pid: 0,
+        uid: 0,
+    }
+}
+
+/// Cuts a node off from every daemon while `work` runs.
+async fn cut_off<T>(site: &Site, name: &str, work: impl Future<Output = T>) -> T {
+    let (node, daemons) = (site.world.node(name), site.nodes.keys().map(|name| site.world.node(name)));
+    daemons.clone().for_each(|daemon| site.world.cut(&node, &daemon));
+    let outcome = work.await;
+    node.reset_connections(1.0);
+    daemons.for_each(|daemon| site.world.mend(&node, &daemon));
+    outcome
+}
+
+#[test]
+fn a_node_that_does_not_write_behind_cannot_publish_a_file_with_a_lost_claim() {
+    with_two_clients(async |site, holder, _| {
+        let (file, plain) = (die_while_buffering(site, &holder, 0).await, site.client("plain").await);
+        for _before_and_after_its_lease in 0..2 {
+            let rename = |mode| plain.rename(ROOT, b"f", ROOT, b"checkpoint", mode);
+            assert!(matches!(rename(RenameMode::NoReplace).await, Err(Error::ClaimLost(_))));
+            assert!(matches!(plain.link(file.id(), ROOT, b"checkpoint").await, Err(Error::ClaimLost(_))));
+            for access in [Access::READ, Access::READ_WRITE] {
+                let publisher = plain.open_for(file.id(), access).await.unwrap();
+                assert!(matches!(publisher.sync().await, Err(Error::ClaimLost(_))));
+            }
+            sleep(2 * LEASE_TIME).await;
+        }
+        let rerun = open(&plain).await;
+        write(&rerun, 2, 0..MIB / 2, MIB).await;
+        rerun.sync().await.unwrap();
+        plain.rename(ROOT, b"f", ROOT, b"checkpoint", RenameMode::Replace).await.unwrap();
+        assert_same(&read_all(&rerun).await, &pattern(2, 0..MIB / 2));
+    });
+}
+
+#[test]
+fn lost_bytes_are_zeros_only_to_a_successor_that_has_them_write_locked() {
+    with_two_clients(async |site, holder, other| {
+        let survivor = open(&other).await;
+        die_while_buffering(site, &holder, 0).await;
+        sleep(2 * LEASE_TIME).await;
+        let is_refused =
+            async |file: &Handle| matches!(file.read(0, MIB as usize / 4).await, Err(Error::ClaimLost(_)));
+        survivor.lock(lock(LockMode::Exclusive, 0..MIB)).await.unwrap();
+        assert!(is_refused(&survivor).await);
+        drop(survivor);
+        sleep(seconds(1)).await;
+
+        let rerun = open(&site.client("third").await).await;
+        rerun.write(MIB / 8, &pattern(2, MIB / 8..MIB / 8 + CALL)).await.unwrap();
+        assert!(is_refused(&rerun).await);
+        rerun.lock(lock(LockMode::Shared, 0..MIB)).await.unwrap();
+        assert!(is_refused(&rerun).await);
+        rerun.lock(lock(LockMode::Exclusive, 0..MIB / 4 - 1)).await.unwrap();
+        assert!(is_refused(&rerun).await);
+        rerun.lock(lock(LockMode::Exclusive, 0..MIB / 4)).await.unwrap();
+        let mut expected = pattern(0, 0..WARM_UP);
+        expected.resize(MIB as usize / 8, 0);
+        expected.extend(pattern(2, MIB / 8..MIB / 8 + CALL));
+        expected.resize(MIB as usize / 4, 0);
+        assert_same(&rerun.read(0, MIB as usize / 4).await.unwrap(), &expected);
+        assert!(is_refused(&open(&other).await).await, "the bytes stay lost for others");
+    });
+}
+
+#[test]
+fn a_rerun_waits_for_the_dead_holder_once_and_not_for_each_of_its_claims() {
+    with_two_clients(async |site, holder, other| {
+        let file = open(&holder).await;
+        file.write(64 * MIB, b"end").await.unwrap();
+        write(&file, 0, 0..16 * MIB, MIB).await;
+        sleep(seconds(1)).await;
+        site.world.node("holder").kill();
+        let (rerun, began) = (open(&other).await, site.world.elapsed());
+        rerun.lock(lock(LockMode::Exclusive, 0..64 * MIB)).await.unwrap();
+        for start in (16..32).map(|nth| nth * MIB) {
+            assert_eq!(rerun.read(start, 1).await.unwrap(), [0].as_slice());
+        }
+        assert!(site.world.elapsed() - began < seconds(6), "in simulated time");
+    });
+}
+
+#[test]
+fn a_rerun_ends_the_claims_that_a_live_node_could_not_close() {
+    with_two_clients(async |site, _, other| {
+        let hasty = site.client_with("hasty", Options { deadline: seconds(2), ..write_behind() }).await;
+        let file = open(&hasty).await;
+        buffer(&file, 0..MIB / 2).await;
+        cut_off(site, "hasty", file.sync()).await.unwrap_err();
+        sleep(seconds(5)).await;
+        hasty.rename(ROOT, b"f", ROOT, b"checkpoint", RenameMode::Replace).await.unwrap_err();
+        hasty.sync_all().await.unwrap_err();
+        drop(file);
+        sleep(seconds(1)).await;
+
+        let rerun = open(&other).await;
+        write(&rerun, 2, 0..MIB / 2, MIB).await;
+        rerun.sync().await.unwrap();
+        assert_same(&read_all(&rerun).await, &pattern(2, 0..MIB / 2));
+        hasty.sync_all().await.unwrap();
+    });
+}
+
+#[test]
+fn a_node_that_comes_back_after_a_rerun_reads_and_publishes_the_new_file() {
+    with_two_clients(async |site, holder, other| {
+        let old = open(&holder).await;
+        buffer(&old, 0..MIB / 2).await;
+        cut_off(site, "holder", async {
+            let rerun = open(&other).await;
+            write(&rerun, 2, 0..MIB, MIB).await;
+            rerun.sync().await.unwrap();
+        })
+        .await;
+        assert!(matches!(old.sync().await, Err(Error::Fenced)));
+        let restart = holder.open_for(old.id(), Access::READ).await.unwrap();
+        assert_same(&read_all(&restart).await, &pattern(2, 0..MIB));
+        restart.sync().await.unwrap();
+        holder.link(old.id(), ROOT, b"checkpoint").await.unwrap();
+    });
+}

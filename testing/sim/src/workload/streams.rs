@@ -1,0 +1,353 @@
+//! What workers do differently when clients write behind, and what that excuses.
+//!
+//! Workers write runs of sequential calls, mostly at the end of the file, so that claims are made, recalled and lost all the
+//! time. The judge learns from the client only whether a write was buffered. It knows nothing of the claims themselves, and
+//! assumes that a run of writes may have claimed every vacant byte after its start.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use checker::{Call, Event, Leeway, Outcome, Reservation};
+use client::namespace::Access;
+use client::{Error, Handle};
+use protocol::claim::CHUNKS_AHEAD_MAX;
+use simhost::Dice;
+use tokio::time::sleep;
+
+use super::{Deed, Ledger, Worker, Workload};
+use crate::excuses::{Target, effective_since, opens_of};
+
+/// What the history does not say about streams. Writes go by their stamps.
+#[derive(Default)]
+pub(super) struct Streams {
+    /// The writes that began where an earlier one through the same descriptor had ended. Any other claims
+    /// its own bytes at most.
+    sequels: BTreeSet<u64>,
+    /// The writes that returned from memory.
+    buffered: BTreeSet<u64>,
+    /// Where each descriptor's writes have ended.
+    ends: BTreeSet<(u64, u64)>,
+    /// The descriptors that only read. Their syncs vouch for every node's writes.
+    readers: BTreeSet<u64>,
+}
+
+impl Worker {
+    /// Does a deed, and perhaps syncs or closes the file.
+    pub(super) async fn perform_behind(&mut self, deed: Deed, dice: &Dice) -> Option<()> {
+        match deed {
+            Deed::Write if dice.chance(0.8) => self.write_run(dice).await?,
+            Deed::Stat if dice.chance(0.3) => self.sync_as_reader().await?,
+            // Otherwise a file is soon full, and has no vacant byte to claim.
+            Deed::ReadAll if dice.chance(0.4) => self.truncate(0).await?,
+            _ => self.perform(deed, dice).await?,
+        }
+        if dice.chance(0.2) {
+            self.sync().await?;
+        }
+        if dice.chance(0.15) {
+            self.close();
+        }
+        Some(())
+    }
+
+    async fn write_run(&self, dice: &Dice) -> Option<()> {
+        let (span, chunk) = (self.workload.0.plan.span, u64::from(self.workload.0.plan.chunk));
+        let mut offset = match dice.range(0..3) {
+            0 => self.workload.range().0,
+            _ => self.stat().await?,
+        };
+        if offset >= span {
+            (offset, _) = (dice.range(0..span / 2), self.truncate(0).await?);
+        }
+        let (step, pause) = (dice.spread(chunk.div_ceil(32)..=chunk), dice.pick(&[0, 0, 20, 700, 2500]));
+        for _ in 0..dice.range(2..=14) {
+            let len = step.min(span.checked_sub(offset).filter(|&room| room > 0)?);
+            self.write(offset, len).await?;
+            offset += len;
+            sleep(dice.millis(0..=pause)).await;
+        }
+        Some(())
+    }
+
+    /// As `sync FILE` does.
+    async fn sync_as_reader(&self) -> Option<()> {
+        let mut reader = self.second_descriptor().await?;
+        reader.descriptor = {
+            let ledger = &mut *self.workload.0.ledger.lock();
+            ledger.descriptors += 1;
+            ledger.streams.readers.insert(ledger.descriptors);
+            ledger.descriptors
+        };
+        assert_eq!(reader.access, Access::READ);
+        reader.sync().await
+    }
+
+    /// A write as the mount makes it.
+    pub(super) async fn write_behind(
+        &self,
+        handle: &Handle,
+        (offset, bytes): (u64, &[u8]),
+        stamp: u64,
+    ) -> client::Result<()> {
+        let ledger = &self.workload.0.ledger;
+        {
+            let streams = &mut ledger.lock().streams;
+            streams.sequels.extend(streams.ends.contains(&(self.descriptor, offset)).then_some(stamp));
+            streams.ends.insert((self.descriptor, offset + bytes.len() as u64));
+        }
+        if !handle.stream(offset, bytes).await? {
+            return handle.write_through(offset, bytes).await;
+        }
+        tracing::debug!(rare = cue::Cue::WriteBufferedUnderAClaim.text());
+        ledger.lock().streams.buffered.insert(stamp);
+        Ok(())
+    }
+
+    /// Whether an error is one that only write-behind gives, and has its cause.
+    pub(super) fn is_excused_by_a_stream(
+        &self,
+        ledger: &Ledger,
+        call: Option<&Call>,
+        began: Duration,
+        error: &Error,
+    ) -> bool {
+        let (judge, at) = (Judge { workload: &self.workload, ledger }, began.as_nanos() as u64);
+        match (error, call) {
+            (&Error::ClaimLost(byte), Some(&(Call::Read { file, .. } | Call::Sync { file }))) => {
+                judge.may_be_lost(file, byte, at)
+            }
+            (&Error::ClaimLost(byte), Some(Call::Rename { from, .. })) => {
+                opens_of(&ledger.history, from, began).into_iter().any(|open| match open.outcome {
+                    Outcome::File(file) => judge.may_be_lost(file, byte, at),
+                    _ => false,
+                })
+            }
+            (Error::ClaimOvertaken(_), _) => {
+                self.file().is_some_and(|(_, file)| judge.may_be_overtaken(self.number, file))
+            }
+            _ => false,
+        }
+    }
+
+    /// Reads the file up to each lost byte, and then does as a rerun would: it writes there, and syncs.
+    pub(crate) async fn rerun_over_lost_claims(&self) -> Option<()> {
+        // Each of the workers' streams has lost one extent in each chunk at most.
+        for _ in 0..RERUNS_MAX {
+            let size = self.stat().await?;
+            let Some(lost) = self.first_lost_byte(size).await else { return Some(()) };
+            tracing::debug!(rare = cue::Cue::RerunOverALostClaim.text(), lost);
+            self.read(lost, 1).await;
+            self.read(0, lost).await?;
+            self.write(lost, self.rerun_end(lost) - lost).await?;
+            self.sync().await?;
+        }
+        None
+    }
+
+    /// A lone call's bytes must be written again. For the rest of a lost run, one byte must be enough.
+    fn rerun_end(&self, lost: u64) -> u64 {
+        let ledger = &*self.workload.0.ledger.lock();
+        let (judge, file) = (Judge { workload: &self.workload, ledger }, self.file().map(|(_, file)| file));
+        let is_lone =
+            |it: &Claimer| it.claimed_until == it.end && (it.is_buffered || !it.event.is_definite());
+        let lone = judge.events().filter_map(|it| judge.claimer(it)).filter(is_lone);
+        lone.filter(|it| Some(it.file) == file && it.offset <= lost).map(|it| it.end).fold(lost + 1, u64::max)
+    }
+
+    async fn first_lost_byte(&self, mut end: u64) -> Option<u64> {
+        let mut first = None;
+        // A read's chunks fail in any order.
+        while let Err(Error::ClaimLost(byte)) = self.file()?.0.read(0, end as usize).await {
+            (first, end) = (Some(byte), byte);
+        }
+        first
+    }
+}
+
+/// More than the extents that all the streams of one run can leave lost.
+const RERUNS_MAX: usize = 60;
+
+/// A write that may have made claims.
+struct Claimer<'a> {
+    event: &'a Event,
+    file: u64,
+    offset: u64,
+    end: u64,
+    is_buffered: bool,
+    /// Where its claims end at the latest. That is its own end, unless it goes on with a run.
+    claimed_until: u64,
+}
+
+/// Judges one ledger's streams.
+pub(super) struct Judge<'a> {
+    pub(super) workload: &'a Workload,
+    pub(super) ledger: &'a Ledger,
+}
+
+impl<'a> Judge<'a> {
+    /// One for each event of the history.
+    pub(super) fn leeways(&self) -> Vec<Leeway> {
+        let of = |claimer: Claimer| {
+            let synced = self.own_sync(&claimer);
+            let until = synced.map_or(u64::MAX, |sync| sync.end);
+            let has_no_claim =
+                claimer.event.is_definite() && !claimer.is_buffered && claimer.claimed_until == claimer.end;
+            if has_no_claim || !self.is_harmed(&claimer, until) {
+                return Leeway::default();
+            }
+            let made_by = until.min(self.ledger.death_of(claimer.event.client).unwrap_or(u64::MAX));
+            let thawed = self.may_follow_a_thaw(&claimer).then_some(claimer.event.start);
+            let may_vanish = claimer.is_buffered && synced.is_none();
+            Leeway {
+                may_vanish_from: may_vanish.then(|| thawed.or_else(|| self.takeover(&claimer))).flatten(),
+                reservation: Some(Reservation { end: claimer.claimed_until, made_by }),
+            }
+        };
+        self.events().map(|event| self.claimer(event).map(of).unwrap_or_default()).collect()
+    }
+
+    /// Whether a call that `began` then may find this byte of a file lost. That takes an unsynced stream which began before
+    /// the byte, on a node that has come to harm. And nobody may have been told that the byte is stored.
+    pub(super) fn may_be_lost(&self, file: u64, byte: u64, began: u64) -> bool {
+        let is_cut_off = |claimer: &Claimer| {
+            self.done_between(claimer.event.end, began).any(|it| {
+                // A stream that is just beginning makes its claims before its write returns.
+                matches!(it.call, Call::Truncate { file: cut, size } if cut == file && size <= byte)
+                    && claimer.event.is_definite()
+            })
+        };
+        let may_hold_it = |claimer: Claimer| {
+            let until = self.own_sync(&claimer).map_or(u64::MAX, |sync| sync.end);
+            (claimer.file, until >= began, is_cut_off(&claimer)) == (file, true, false)
+                && (claimer.offset..claimer.claimed_until).contains(&byte)
+                && self.is_harmed(&claimer, until)
+        };
+        self.events().filter_map(|it| self.claimer(it)).any(may_hold_it) && !self.is_stored(file, byte, began)
+    }
+
+    /// Whether a client may be told that it was frozen beneath another's change.
+    pub(super) fn may_be_overtaken(&self, client: u32, file: u64) -> bool {
+        let claimers = self.events().filter(|it| it.client == client).filter_map(|it| self.claimer(it));
+        claimers.filter(|it| it.file == file && it.is_buffered).any(|it| self.is_harmed(&it, u64::MAX))
+    }
+
+    /// Whether a write to the byte was known to be on the servers by time `at`, and no truncate can have cut it off.
+    fn is_stored(&self, file: u64, byte: u64, at: u64) -> bool {
+        self.done_between(0, at).any(|write| {
+            let Call::Write { file: written, offset, len, .. } = write.call else { return false };
+            let is_vouched_for = |claimer: Claimer| {
+                let by_anyone = |it: &Event| self.publishes(it, file);
+                self.own_sync(&claimer).is_some_and(|sync| sync.end < at)
+                    || self.takeover(&claimer).is_none() && self.done_between(write.end, at).any(by_anyone)
+            };
+            let cuts_it = |it: &Event| matches!(it.call, Call::Truncate { file: cut, size } if cut == file && size <= byte);
+            written == file
+                && (offset..offset + len).contains(&byte)
+                && !effective_since(&self.ledger.history, Duration::from_nanos(write.start)).any(cuts_it)
+                && self.claimer(write).filter(|it| it.is_buffered).is_none_or(is_vouched_for)
+        })
+    }
+
+    /// Whether a call is a reader's sync of the file, or a rename that has surely moved it.
+    fn publishes(&self, event: &Event, file: u64) -> bool {
+        let Call::Rename { from, to } = &event.call else {
+            return event.call == Call::Sync { file } && self.is_by_reader(event);
+        };
+        let names_it = |it: &&Event| {
+            matches!(&it.call, Call::Create { name, .. } | Call::Lookup { name } if name == from)
+                && it.outcome == Outcome::File(file)
+                && it.end < event.start
+        };
+        let may_rebind = |it: &Event| match &it.call {
+            _ if std::ptr::eq(it, event) || it.start > event.end => false,
+            Call::Unlink { name } => name == from,
+            Call::Rename { from: one, to: other } => one == from || other == from,
+            _ => false,
+        };
+        let is_still_so = |found: &Event| {
+            !effective_since(&self.ledger.history, Duration::from_nanos(found.start)).any(may_rebind)
+        };
+        from != to && self.events().rfind(names_it).is_some_and(is_still_so)
+    }
+
+    /// The first sync that has closed the claims of this write.
+    ///
+    /// Any sync on its node waits for those. But once a sync there has failed, or the file has been emptied, a descriptor that
+    /// is opened later is not told of the loss.
+    fn own_sync(&self, claimer: &Claimer) -> Option<&'a Event> {
+        let (write, file) = (claimer.event, claimer.file);
+        let is_own_sync = |it: &Event| it.call == Call::Sync { file } && it.client == write.client;
+        let forgets = |it: &&Event| {
+            it.end > write.start
+                && (is_own_sync(it) && !it.is_definite() || it.call == Call::Truncate { file, size: 0 })
+        };
+        let forgotten = self.events().find(forgets).map_or(u64::MAX, |it| it.start);
+        self.done_between(write.end, u64::MAX).find(|it| {
+            is_own_sync(it) && (it.end < forgotten || self.descriptor(it) == self.descriptor(write))
+        })
+    }
+
+    /// When a rerun may first have turned this write into a hole. That takes the sync of a descriptor that was opened after
+    /// the write, on a node that has written up to it, or into it.
+    fn takeover(&self, lost: &Claimer) -> Option<u64> {
+        let is_rerun = |sync: &&Event| {
+            let opened = self
+                .ledger
+                .opens
+                .get(&self.descriptor(sync))
+                .map(|&nth| self.ledger.history.events()[nth].end);
+            let leads_up_to_it = |it: &Event| {
+                matches!(it.call, Call::Write { file, offset, .. } if file == lost.file && offset < lost.end)
+                    && it.client == sync.client
+                    && it.start < sync.end
+            };
+            sync.call == Call::Sync { file: lost.file }
+                && opened.is_some_and(|opened| opened > lost.event.start)
+                && self.events().any(leads_up_to_it)
+        };
+        self.events().filter(|_| lost.claimed_until > lost.end).find(is_rerun).map(|sync| sync.start)
+    }
+
+    /// Whether its node may have died, been cut off or failed a flush, from the write until that time.
+    fn is_harmed(&self, claimer: &Claimer, until: u64) -> bool {
+        let (client, excuses) = (claimer.event.client, self.workload.excuses());
+        let (machine, since) =
+            (&self.ledger.clients[client as usize], Duration::from_nanos(claimer.event.start));
+        self.ledger.death_of(client).is_some_and(|death| death < until)
+            || excuses.was_disturbed(&Target::Client(machine.clone()), since..Duration::from_nanos(until))
+            || excuses.may_have_failed_a_write(machine, since, &self.workload.0.plan)
+    }
+
+    fn may_follow_a_thaw(&self, claimer: &Claimer) -> bool {
+        let frozen = Target::Frozen(self.ledger.clients[claimer.event.client as usize].clone());
+        let [start, end] = [claimer.event.start, claimer.event.end].map(Duration::from_nanos);
+        self.workload.excuses().was_disturbed(&frozen, start..end)
+    }
+
+    fn claimer(&self, event: &'a Event) -> Option<Claimer<'a>> {
+        let Call::Write { file, offset, len, stamp } = event.call else { return None };
+        let Streams { sequels, buffered, .. } = &self.ledger.streams;
+        let (is_buffered, end) = (buffered.contains(&stamp.0), offset + len);
+        let chunks = (CHUNKS_AHEAD_MAX as u64 + 1) * u64::from(self.workload.0.plan.chunk);
+        let claimed_until = if sequels.contains(&stamp.0) { end + chunks } else { end };
+        Some(Claimer { event, file, offset, end, is_buffered, claimed_until })
+    }
+
+    fn events(&self) -> std::slice::Iter<'a, Event> {
+        self.ledger.history.events().iter()
+    }
+
+    /// The calls that began after one time, and had succeeded before another.
+    fn done_between(&self, after: u64, before: u64) -> impl Iterator<Item = &'a Event> + use<'a> {
+        self.events().filter(move |it| it.outcome == Outcome::Done && after < it.start && it.end < before)
+    }
+
+    fn descriptor(&self, event: &Event) -> u64 {
+        let nth = self.ledger.history.events().partition_point(|it| it.start < event.start);
+        self.ledger.callers[nth].descriptor
+    }
+
+    fn is_by_reader(&self, event: &Event) -> bool {
+        self.ledger.streams.readers.contains(&self.descriptor(event))
+    }
+}
