@@ -18,6 +18,7 @@ mod mount_session;
 mod pool;
 mod position;
 mod process;
+mod read_runs;
 mod runtime;
 mod shortcut;
 mod signals;
@@ -36,6 +37,7 @@ pub use descriptor::{
     write_durably,
 };
 pub use protocol::guest::{DISJOINT_VARIABLE, LARGE_BUFFERS_VARIABLE, Right, Transfer};
+pub use read_runs::is_left_to_mount;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::fs::tell;
 pub use shortcut::Shortcut;

@@ -9,7 +9,7 @@ use std::{io, slice};
 use bypass::{Extent, HeldSignals, LEAST_CALL, Right, Transfer, delegate, may_be_on_mount, uncancelled};
 use libc::{iovec, ssize_t};
 
-use crate::sequential::At;
+use crate::at::At;
 
 /// A smaller write is as fast through the mount, where it can also share a record with its neighbours' writes.
 const LEAST_WRITE: usize = 64 << 10;
@@ -103,7 +103,7 @@ unsafe fn take_shortcut(
 ) -> Outcome {
     // SAFETY: it is not -1, and any other number that is not open gives errors.
     let file = unsafe { BorrowedFd::borrow_raw(fd) };
-    if right == Right::Read && crate::sequential::is_left_to_mount(file, at, len) {
+    if right == Right::Read && bypass::is_left_to_mount(file, || at.offset_in(file), len) {
         return None;
     }
     let start = match at {

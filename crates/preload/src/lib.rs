@@ -6,24 +6,24 @@
 
 #![allow(unsafe_code, reason = "these are C functions")]
 
+mod at;
 mod call;
 mod copies;
 mod next;
 mod opens;
 mod position;
-mod sequential;
 mod sizes;
 mod streams;
 mod unasked;
 
 use std::ffi::{c_int, c_uint, c_void};
 
+use at::At;
 use bypass::Right::{Read, Write};
 use call::{Memory, offer};
 use libc::{iovec, off_t, off64_t, size_t, ssize_t};
 use next::next;
 use position::after_kernel_write;
-use sequential::At;
 
 unsafe extern "C-unwind" {
     fn pthread_testcancel();

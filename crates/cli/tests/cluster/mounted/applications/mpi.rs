@@ -176,7 +176,12 @@ fn fortran_direct_access_is_right() {
     let site = Site::new();
     let program = site.build("mpifort -O2 -o program $1/records.f90");
     for way in [WAYS[0], WAYS[2]] {
-        assert_door(way, site.job(way, &program, "records", ""));
+        // Under `run` the writes go around the mounts, and the strided reads are left to them.
+        let (share, shares) = (
+            site.job(way, &program, "records", ""),
+            if way.0 == Door::Preload { 0.5..1.2 } else { 2.0..f64::MAX },
+        );
+        assert!(shares.contains(&share), "{way:?}: {share} went by the mounts");
     }
 }
 
