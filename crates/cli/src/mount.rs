@@ -47,6 +47,9 @@ pub struct Mount {
     // journal/claims.md has its rules, and journal/write-behind.md these figures.
     #[arg(long)]
     write_behind: bool,
+    /// Keep what has been read of files that nobody writes, in up to 1/32 of this node's memory
+    #[arg(long)]
+    read_cache: bool,
     /// Like --buffered, and beside other such nodes too. You promise that no node reads or overwrites another's bytes
     /// before a sync. Not for MPI-IO
     #[arg(long)]
@@ -151,6 +154,7 @@ impl Mount {
             disjoint,
             write_behind: self.write_behind.then(write_behind_memory),
             read_ahead_memory: read_ahead_memory(),
+            read_cache: self.read_cache.then(|| node_memory() / 32),
             read_only: self.read_only,
             trusts_clocks: self.trust_clocks.unwrap_or_else(|| !host::may_be_frozen()),
             mount: Some(self.name()),

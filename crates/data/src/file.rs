@@ -1,6 +1,7 @@
 //! An open file: cuts calls into records, and knows where the file ends. Only its read-ahead holds data.
 
 pub(crate) mod claim;
+pub(crate) mod closed;
 pub(crate) mod filling;
 mod publish;
 mod takeover;
@@ -250,7 +251,7 @@ impl File {
     }
 
     /// The same file and user, for background work that must not keep the descriptor open.
-    pub(crate) fn without_descriptor(&self) -> Self {
+    pub fn without_descriptor(&self) -> Self {
         Self {
             shared: self.shared.clone(),
             guard: None,
@@ -1034,6 +1035,7 @@ impl File {
             holders,
             lists_origins: false,
             stops_at_claims,
+            skips_bytes: false,
         };
         let rows = (range.end - range.start) as usize / (layout.code.k() * layout.unit as usize);
         let (mut reads, pipeline) = (Vec::with_capacity(pieces.len()), self.pipeline(range.end));

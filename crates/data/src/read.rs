@@ -83,6 +83,8 @@ pub(crate) struct ReadOptions<'a> {
     pub(crate) lists_origins: bool,
     /// Whether to stop at a claim with open bytes, and not recall it.
     pub(crate) stops_at_claims: bool,
+    /// Whether to ask only for headers. The read then gives its [`Coverage`], and leaves the memory alone.
+    pub(crate) skips_bytes: bool,
 }
 
 impl Coverage {
@@ -239,8 +241,11 @@ impl Reading<'_> {
             return Err(Stop::Again);
         }
         let _timer = timer.then(timing::Stage::ChunkAssemble);
-        let out = &mut out.as_mut()[(start - self.piece.range.start) as usize..];
-        self.assemble(&plan, &answers, start, out).await?;
+        let skipped = (start - self.piece.range.start) as usize;
+        let mut out = (!self.options.skips_bytes).then(|| &mut out.as_mut()[skipped..]);
+        if let Some(out) = &mut out {
+            self.assemble(&plan, &answers, start, out).await?;
+        }
         self.note_coverage(&plan, start, out, coverage);
         coverage.has_displaced |= plan.sources.iter().any(|source| self.is_displaced(source, &answers));
         if let Some(suspicion) = &self.roster.group.suspicion {
@@ -274,6 +279,7 @@ impl Reading<'_> {
         let lists = holders.map_or_else(BTreeMap::new, |it| self.senders(avoided).of_known(it, &range));
         let is_guess = lists.is_empty();
         let mut asked = match holders.filter(|_| !is_guess) {
+            None if self.options.skips_bytes => BTreeMap::new(),
             None => self.guess_senders(range.clone(), avoided),
             Some(holders) => {
                 // An outlier is on a list only if the read cannot do without it.
@@ -346,7 +352,7 @@ impl Reading<'_> {
                         .iter()
                         .filter(is_unasked)
                         .collect();
-                    if unasked.is_empty() || !is_guess {
+                    if unasked.is_empty() || !is_guess || self.options.skips_bytes {
                         break Ok(plan);
                     }
                     for seat in unasked.iter() {
@@ -479,7 +485,7 @@ impl Reading<'_> {
     }
 
     /// Fills the holes with zeros, and notes where they and the records are.
-    fn note_coverage(&self, plan: &Plan, start: u32, out: &mut [u8], coverage: &mut Coverage) {
+    fn note_coverage(&self, plan: &Plan, start: u32, mut out: Option<&mut [u8]>, coverage: &mut Coverage) {
         let mut holes = Ranges::new(start..plan.end);
         let in_file = |offset| self.piece.chunk.start + u64::from(offset);
         for source in &plan.sources {
@@ -499,7 +505,8 @@ impl Reading<'_> {
             }
         }
         for hole in holes.take(&(start..plan.end)) {
-            out[(hole.start - start) as usize..(hole.end - start) as usize].fill(0);
+            out.iter_mut()
+                .for_each(|out| out[(hole.start - start) as usize..(hole.end - start) as usize].fill(0));
             coverage.note_holes(in_file(hole.start)..in_file(hole.end));
             coverage
                 .each_hole

@@ -77,6 +77,12 @@ pub struct Options {
     pub read_ahead_after: Option<u64>,
     /// The most bytes that it holds ahead of all its readers together.
     pub read_ahead_memory: usize,
+    /// The memory in which a mount keeps the bytes that it has read of files that nobody writes. With `None` it keeps only read-ahead.
+    ///
+    /// It spares the servers every repeated read, and turns small reads in any order into a few large ones. It is off by default
+    /// because a fault in it would give stale bytes, and it has yet to be tested independently. Turn it on for nodes that load
+    /// software or input files from the mount. See `journal/read-cache.md`.
+    pub read_cache: Option<usize>,
     /// Whether this machine is never frozen with its clocks stopped, as a virtual machine can be. Only then may a read be
     /// answered from read-ahead or from the write buffer without a word from any server.
     pub trusts_clocks: bool,
@@ -98,6 +104,7 @@ impl Default for Options {
             disjoint: false,
             read_ahead_after: Some(64 << 10),
             read_ahead_memory: crate::ReadAhead::MEMORY_MIN,
+            read_cache: None,
             trusts_clocks: false,
             read_only: false,
             mount: None,

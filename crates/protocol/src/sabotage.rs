@@ -188,6 +188,14 @@ rules! {
     CacheWithoutTerm,
     /// A new leader does not wait for the terms that earlier ones gave to caches.
     ForgetCachesAtElection,
+    /// The read cache keeps a file's bytes when its inode is recalled.
+    CachedBytesOverRecall,
+    /// It keeps them when its own client opens the file for writing, or truncates it.
+    CachedBytesOverOwnChange,
+    /// It answers by itself with no term.
+    CachedBytesWithoutTerm,
+    /// With no term, it does not compare the servers' headers with its own.
+    CachedBytesUnconfirmed,
     /// A file is deleted with its last name, though it is open.
     DeleteOpenFiles,
     /// A file in the trash gets its tombstone when it leaves limbo.

@@ -98,6 +98,8 @@ pub struct Plan {
     pub(crate) writes_behind: bool,
     /// See [`client::Options::trusts_clocks`].
     pub(crate) trusts_clocks: bool,
+    /// See [`client::Options::read_cache`]. With one, each client also has a worker that reads an input file.
+    pub(crate) read_cache: Option<usize>,
     /// Whether servers relay around a cut. Staged scenarios need their cuts to hold.
     pub(crate) relays: bool,
     /// The share of changes, to bytes or to names, whose caller is killed while its client lives on.
@@ -130,7 +132,15 @@ impl Plan {
         let plan = Self { buffered: dice.chance(0.2), kill_share: dice.pick(&KILL_SHARES), ..plan };
         let plan = Self { bloat_budget: plan.compact_slack * 256, ..plan };
         // About half of all plans. A draw of its own would change the run of every seed.
-        Self { trusts_clocks: plan.bursts.is_multiple_of(2), relays: plan.bursts % 4 < 2, ..plan }
+        let plan = Self { trusts_clocks: plan.bursts.is_multiple_of(2), relays: plan.bursts % 4 < 2, ..plan };
+        let has_read_cache = !plan.buffered && plan.bursts.is_multiple_of(3);
+        plan.with_read_cache(has_read_cache)
+    }
+
+    /// The same plan, with a read cache and no buffered files if `is_wanted`. The smallest caches cannot hold a whole file.
+    pub fn with_read_cache(self, is_wanted: bool) -> Self {
+        let capacity = self.span as usize * [1, 16, 64][self.clients % 3];
+        if is_wanted { Self { read_cache: Some(capacity), buffered: false, ..self } } else { self }
     }
 
     fn with_other_codes(mut self, dice: &Dice) -> Self {
@@ -173,7 +183,7 @@ impl Plan {
 
     /// Any plan in which files are buffered.
     pub fn draw_buffered(dice: &Dice) -> Self {
-        Self { buffered: true, ..Self::draw(dice) }
+        Self { buffered: true, read_cache: None, ..Self::draw(dice) }
     }
 
     /// The same plan, with clients that write behind. Its files are long enough for a stream to cross several chunks.
@@ -311,6 +321,7 @@ impl Plan {
             buffered: false,
             writes_behind: false,
             trusts_clocks: false,
+            read_cache: None,
             relays: false,
             kill_share: 0.0,
             twin_loss: dice.chance(0.2),

@@ -214,6 +214,13 @@ pub fn spring(rule: Sabotage, seed: u64) -> Report {
             use crate::scenarios::name_caches;
             stage(seed, Tracing::Off, name_caches::plan, name_caches::changes_beside_a_silent_holder)
         }
+        Sabotage::CachedBytesOverOwnChange | Sabotage::CachedBytesWithoutTerm => {
+            use crate::scenarios::read_caches;
+            stage(seed, Tracing::Off, read_caches::plan, read_caches::overwrites)
+        }
+        Sabotage::CachedBytesOverRecall | Sabotage::CachedBytesUnconfirmed => {
+            simulate(seed, Tracing::Off, |dice| Plan::draw(dice).with_read_cache(true))
+        }
         Sabotage::MoveBeforeClaims => {
             use crate::scenarios::moves;
             stage(seed, Tracing::Off, moves::plan, moves::claim_comes_late)

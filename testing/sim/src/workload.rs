@@ -4,6 +4,7 @@
 //! the faults. Every call that the checker can judge is recorded before it is made.
 
 mod buffered;
+mod inputs;
 mod kills;
 mod streams;
 mod turns;
@@ -18,12 +19,13 @@ use client::namespace::{
     Striping,
 };
 use client::{Client, Error, Handle};
-use futures::future::join_all;
+use futures::future::{OptionFuture, join, join_all};
 use parking_lot::Mutex;
 use simhost::{Dice, Node, World};
 use tokio::sync::{Notify, watch};
 use tokio::time::sleep;
 
+use self::inputs::INPUT;
 pub(crate) use self::kills::Kill;
 use self::kills::Process;
 pub(crate) use self::turns::{Edit, LOCKED};
@@ -153,12 +155,14 @@ impl Workload {
         machine.set_clock_rate(self.0.dice.range(92..=108));
         let connecting = connect(cluster, &host);
         let bells: Vec<_> = (0..self.0.plan.workers).map(|_| self.0.storm.subscribe()).collect();
+        let input_bell = self.0.plan.read_cache.map(|_| self.0.storm.subscribe());
         let workload = self.clone();
         host.detach(async move {
             let client = connecting.await;
             client.name_cache().enable(Box::new(|_| None));
             let worker = || Worker::new(&workload, client.clone(), number);
-            join_all(bells.into_iter().map(|bell| worker().work(bell))).await;
+            let input = OptionFuture::from(input_bell.map(|bell| Box::pin(worker().use_input(bell))));
+            join(join_all(bells.into_iter().map(|bell| worker().work(bell))), input).await;
             // A mount outlives its applications, and so do its lease and its unsent marks.
             std::future::pending::<()>().await;
         });
@@ -202,15 +206,18 @@ impl Workload {
 
     /// Every name that a worker may have made.
     pub(crate) fn names_in_use(&self) -> Vec<String> {
-        let has_turns = self
-            .0
-            .ledger
-            .lock()
-            .history
-            .events()
-            .iter()
-            .any(|event| matches!(&event.call, Call::Create { name, .. } if name == LOCKED));
-        self.names().into_iter().chain(has_turns.then(|| LOCKED.into())).collect()
+        let ledger = self.0.ledger.lock();
+        let is_made = |wanted: &&str| {
+            ledger
+                .history
+                .events()
+                .iter()
+                .any(|event| matches!(&event.call, Call::Create { name, .. } if name == wanted))
+        };
+        self.names()
+            .into_iter()
+            .chain([LOCKED, INPUT].into_iter().filter(is_made).map(String::from))
+            .collect()
     }
 
     #[cfg(test)]
@@ -265,6 +272,7 @@ fn connect(cluster: &Cluster, host: &host::Host) -> impl Future<Output = Client>
         proxy_above,
         trusts_clocks: cluster.plan.trusts_clocks,
         write_behind: cluster.plan.writes_behind.then_some(64 << 20),
+        read_cache: cluster.plan.read_cache,
         read_ahead_after: if cluster.plan.shrunken {
             Some(0)
         } else {
@@ -507,6 +515,10 @@ impl Worker {
     }
 
     pub(crate) async fn lookup(&self, name: &str) -> Option<()> {
+        self.lookup_id(name).await.map(drop)
+    }
+
+    async fn lookup_id(&self, name: &str) -> Option<protocol::FileId> {
         let find = self.client.find(ROOT, name.as_bytes());
         let found =
             self.record(Call::Lookup { name: name.into() }, find, |found| Outcome::File(found.id.0)).await?;
@@ -514,7 +526,7 @@ impl Worker {
         if !self.workload.0.plan.buffered {
             self.stat_if_closed(found.id).await;
         }
-        Some(())
+        Some(found.id)
     }
 
     /// Has the checker judge the size in the inode. An error needs no excuse, because nothing keeps the file from being deleted.

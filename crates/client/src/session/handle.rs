@@ -32,6 +32,7 @@ pub(super) struct Opened {
     file: File,
     /// See [`protocol::namespace::Contents::only_owner`]. It is as of this open.
     only_owner: OnceLock<u32>,
+    pub pattern: parking_lot::Mutex<super::read_cache::Pattern>,
 }
 
 /// Watches over the locks of one descriptor.
@@ -109,10 +110,13 @@ impl Handle {
     /// A guest's I/O has no guard. So there is none for a descriptor that holds a lock or has lost one, and none
     /// to write while this client holds any lock on the file, or an exclusive one on any file.
     /// Nor is there any while this client may buffer the file, or the file lacks buffered writes, or may.
-    /// Only root and the file's only owner get one to read.
+    /// Only root and the file's only owner get one to read, and not of a file that the read cache would keep.
     pub fn pass(&self, user: u32, right: Right) -> Option<Pass<Credential>> {
         let Opened { client, watch, file, only_owner, .. } = &*self.0;
         if right == Right::Read && (self.is_wary() || user != ROOT && only_owner.get() != Some(&user)) {
+            return None;
+        }
+        if right == Right::Read && self.is_kept_when_read() {
             return None;
         }
         // The token and the generation are read after this, so that they are no older than its announcement.
@@ -239,7 +243,8 @@ impl Handle {
         let watch =
             Arc::new(Watch { session, id, descriptor, user, buffer, opened, standing, run, doubted_cuts });
         let file = file.guarded(watch.clone()).for_user(user);
-        Self(Arc::new(Opened { client: client.clone(), file, watch, only_owner: OnceLock::new() }))
+        let (only_owner, pattern) = Default::default();
+        Self(Arc::new(Opened { client: client.clone(), file, watch, only_owner, pattern }))
     }
 }
 

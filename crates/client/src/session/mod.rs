@@ -27,6 +27,7 @@ mod origin;
 mod permits;
 mod programs;
 mod quota;
+mod read_cache;
 mod regain;
 mod set_id;
 mod shared_calls;
@@ -99,6 +100,8 @@ pub(crate) struct Session {
     pub inode_leases: Arc<InodeLeases>,
     pub name_cache: NameCache,
     writer_turns: SharedCalls<writers::WriterKey, ()>,
+    /// `None` unless [`crate::Options::read_cache`] is set.
+    read_cache: Option<Arc<read_cache::ReadCache>>,
     programs: programs::Programs,
     quotas: quota::Quotas,
     atimes: atimes::Atimes,
@@ -262,6 +265,7 @@ impl Session {
             report_jobs: OnceLock::new(),
             inode_leases: Arc::default(),
             name_cache: NameCache::new(servers.host(), servers.options().trusts_clocks),
+            read_cache: servers.options().read_cache.map(read_cache::ReadCache::new),
             programs: Default::default(),
             quotas: Default::default(),
             atimes: Default::default(),

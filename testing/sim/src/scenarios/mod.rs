@@ -38,6 +38,7 @@ pub(crate) mod permissions;
 pub(crate) mod permits;
 pub(crate) mod props;
 pub(crate) mod quotas;
+pub(crate) mod read_caches;
 pub(crate) mod read_leases;
 #[cfg(test)]
 pub(crate) mod recodes;

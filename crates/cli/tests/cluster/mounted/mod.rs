@@ -31,6 +31,7 @@ mod permissions;
 mod posix;
 mod ranks;
 mod read_ahead;
+mod read_cache;
 mod removed_directories;
 mod rollbacks;
 mod splices;

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::ops::Bound::{Excluded, Included, Unbounded};
+use std::sync::Arc;
 
 use bytes::Bytes;
 use protocol::allocation::WriterReport;
@@ -9,8 +10,10 @@ use protocol::namespace::{
     Access, AclKind, Answer, Body, CacheUpdate, Cookie, Credentials, Entry, HoldId, Inode, Kind, LeasedInode,
     List, ListingPage, MAX_NAME, MAX_PAGE, Place, Refusal, Request, Want,
 };
-use protocol::size::Written;
-use protocol::{FileId, wire};
+use protocol::size::{Reach, Written};
+use protocol::{FileId, Sabotage, sabotaged, wire};
+
+use crate::session::read_cache::CachedFile;
 
 /// A directory forgets its missing names at this many. The leader bounds all else, by the number of leases.
 const MISSING_MAX: usize = 256;
@@ -29,6 +32,8 @@ pub(super) struct Entries {
     directories: BTreeMap<FileId, Directory>,
     /// The directory and cookie under which each of `inodes` was last seen. It is only a hint.
     places: BTreeMap<FileId, (FileId, Cookie)>,
+    /// The closed files among `inodes` that have been read since their leases were granted.
+    cached_files: BTreeMap<FileId, Arc<CachedFile>>,
     /// How many entries have been added since they were last counted.
     added: usize,
 }
@@ -91,6 +96,24 @@ impl Entries {
         self.inodes.remove(&id);
         self.directories.remove(&id);
         self.places.remove(&id);
+        if !sabotaged(Sabotage::CachedBytesOverRecall) {
+            self.forget_cached_file(id);
+        }
+    }
+
+    /// None unless the file is closed. `add` is given its size, if it has no place in the read cache yet.
+    pub fn cached_file(
+        &mut self,
+        id: FileId,
+        add: impl FnOnce(Reach) -> Arc<CachedFile>,
+    ) -> Option<Arc<CachedFile>> {
+        let Body::File(contents) = &self.inode(id)?.body else { return None };
+        let size = contents.closed?.reach;
+        Some(self.cached_files.entry(id).or_insert_with(|| add(size)).clone())
+    }
+
+    pub fn forget_cached_file(&mut self, id: FileId) {
+        self.cached_files.remove(&id);
     }
 
     pub fn inode(&self, id: FileId) -> Option<&Inode> {

@@ -6,6 +6,7 @@
 //! The client's own change *suspends* the inodes that it will touch. The reply brings them up to date. If it does not, or
 //! never comes, they are dropped.
 
+mod cached_files;
 mod entries;
 mod own_writes;
 mod requests;
@@ -132,6 +133,17 @@ impl NameCache {
         self.state.lock().entries.closed_files_after(id).take(count).collect()
     }
 
+    /// Has the term taken or renewed, in the background, as any call for a name does.
+    pub(super) fn note_use(&self) {
+        self.want_term(&mut self.state.lock());
+    }
+
+    fn want_term(&self, state: &mut State) {
+        if self.trusts_clocks && state.used.replace(self.host.monotonic()).is_none() {
+            self.work_due.notify_one();
+        }
+    }
+
     fn left_of(&self, state: &State) -> Option<Duration> {
         let (monotonic, uptime) = state.term?;
         CACHE_TERM
@@ -162,9 +174,7 @@ impl NameCache {
     /// The cached reply to a request, and the serial beyond which it must be confirmed, unless there is a term.
     fn answer(&self, caller: &Credentials, request: &Request) -> Option<(Bytes, Option<Serial>)> {
         let mut state = self.state.lock();
-        if self.trusts_clocks && state.used.replace(self.host.monotonic()).is_none() {
-            self.work_due.notify_one();
-        }
+        self.want_term(&mut state);
         let reply = state.entries.answer(caller, request, |id| !state.suspended.contains(&id))?;
         let has_term = self.left_of(&state).is_some() || sabotaged(Sabotage::CacheWithoutTerm);
         Some((reply, (!has_term).then_some(state.serial)))
@@ -175,6 +185,10 @@ impl NameCache {
         let (lease, leader) = state.leader?;
         state.serial.0 += 1;
         state.suspended.extend(&suspended);
+        // The lease outlasts this client's own change, so no recall will drop the bytes.
+        suspended.iter().filter(|_| !sabotaged(Sabotage::CachedBytesOverOwnChange)).for_each(|&id| {
+            state.entries.forget_cached_file(id);
+        });
         let State { serial, heard, acknowledged, used, .. } = *state;
         let report = CacheReport {
             holder: Holder { lease, serial },
