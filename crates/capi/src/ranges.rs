@@ -36,10 +36,17 @@ pub(crate) unsafe fn transfer(
     let signals = HeldSignals::hold();
     let bytes = extents.iter().map(|extent| extent.len as u64).sum();
     let call = Transfer { right, bytes, is_at_position: false, may_return_early };
-    let direct = bypass::delegate(file.as_fd(), call, &signals, |shortcut| {
-        // SAFETY: the caller's promise.
-        Some(unsafe { shortcut.transfer(&extents) })
-    });
+    // SAFETY: the caller's promise.
+    let go_direct = |shortcut: &bypass::Shortcut| Some(unsafe { shortcut.transfer(&extents) });
+    let direct = match extents[..] {
+        [only]
+            if right == Right::Read
+                && bypass::is_left_to_mount(file.as_fd(), || Some(only.offset), bytes) =>
+        {
+            None
+        }
+        _ => bypass::delegate(file.as_fd(), call, &signals, go_direct),
+    };
     if let Some(end) = direct.transpose()? {
         ranges.iter_mut().for_each(|range| range.done = range.extent.len_before(end));
     } else {
