@@ -76,7 +76,7 @@ def measure(args: argparse.Namespace, build: str, start: threading.Barrier) -> C
         start.wait(timeout=120)
         if args.perf:
             pids = ",".join(map(str, servers if args.perf_servers else [mount]))
-            profiler = subprocess.Popen(["perf", "record", "-qg", "-o", args.perf, "-p", pids])
+            profiler = subprocess.Popen(["perf", "record", "-qg", "-o", f"{args.perf}.{Path(binary).name}", "-p", pids])
         before = usage([mount]), usage(servers)
         began = time.monotonic()
         report = json.loads(call(*job, "--read-ranks=0", "--keep"))
@@ -107,7 +107,7 @@ def main() -> None:
     parser.add_argument("--together", action="store_true", help="run the builds at once, to compare CPU on a noisy host")
     parser.add_argument("--verify", action="store_true", help="keep the data, and check it afterwards")
     parser.add_argument("--dir", default="/dev/shm", help="where the servers keep their data")
-    parser.add_argument("--perf", metavar="FILE", help="record a profile of the mount in the last run")
+    parser.add_argument("--perf", metavar="FILE", help="record the mount's profile in FILE.BINARY")
     parser.add_argument("--perf-servers", action="store_true", help="profile the servers instead")
     args = parser.parse_args()
     print("MiB/s | mount: CPU-s/GiB, faults/MiB, peak MiB | servers: CPU-s/GiB, faults/MiB")

@@ -119,6 +119,7 @@ impl Mount<'_> {
     /// Writes one rank's slab until the deadline, and returns the number of its records.
     async fn write(&self, user: u32, rank: u64, mode: WriteMode, deadline: Instant) -> Result<usize> {
         let (mut marks, mut usual_time, mut count) = (Vec::new(), Duration::ZERO, 0);
+        let mut waits = Vec::new();
         while Instant::now() < deadline {
             let offset = (rank + 1) * SLAB + count as u64 * u64::from(self.record_bytes);
             let shuffled = (offset / CHUNK).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 40;
@@ -158,8 +159,16 @@ impl Mount<'_> {
             });
             (usual_time, count) = ((usual_time * 7 + asked.elapsed()) / 8, count + 1);
             if user == SECOND_USER {
+                waits.push(asked.elapsed());
                 tokio::time::sleep(SECOND_USERS_PAUSE).await;
             }
+        }
+        waits.sort();
+        if let Some(longest) = waits.last() {
+            eprintln!(
+                "the second user's writes: median {:.1?}, longest {longest:.1?}",
+                waits[waits.len() / 2]
+            );
         }
         self.ask(user, Marks(marks).into(), Vec::new()).await?;
         Ok(count)

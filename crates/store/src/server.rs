@@ -67,6 +67,7 @@ pub(crate) struct Server {
     pub(crate) traffic: Mutex<Traffic>,
     pub(crate) clients: Mutex<Clients>,
     pub(crate) shares: Shares,
+    pub(crate) held_writes: crate::qos::gate::HeldWrites,
     /// Whether an administrator has switched capabilities off for the whole cluster.
     pub(crate) capabilities_off: std::sync::atomic::AtomicBool,
     pub(crate) revoked: Mutex<crate::revoked::Revoked>,
@@ -123,6 +124,7 @@ impl Server {
             peers: Servers::new(host, config.key.clone().into(), options),
             proxy: Proxy::new(host, config.key.clone(), config.meta.clone()),
             pace: Pace::new(),
+            held_writes: Default::default(),
             paused_rebuilds: Mutex::default(),
             tunnels: Tunnels::default(),
             traffic: Mutex::default(),

@@ -96,6 +96,9 @@ impl Server {
     }
 
     fn acknowledge(self: &Arc<Self>, call: Admitted, write: &Write, bytes: usize, mut ack: Ack, told: Told) {
+        if ack.kept != Kept::Nothing {
+            call.note_durable();
+        }
         ack.clock = Timestamp(self.host.wall_nanos());
         let (config, position) = (&self.config, self.durable_position());
         ack.position = match call.caller().claim {

@@ -1,5 +1,6 @@
 //! Sharing a server among users, and between clients and repair.
 
+mod disk_window;
 pub(crate) mod gate;
 pub(crate) mod line;
 pub(crate) mod meter;

@@ -8,7 +8,8 @@
 //! A user who is past a limit on records is *throttled*: while another user is active, that user gets only a tenth of the
 //! thread, even if the rest is idle. Such a flood also loads the index and the disk, which a request is not charged for.
 //!
-//! **The disk** serves its queue in order. So while another user is active, each user may have only so many bytes in it.
+//! **The disk** serves its queue in order. So while another user is active, each user may have only so many bytes in it: see
+//! [`super::disk_window`].
 //!
 //! **Memory** for a request from a mount comes out of budgets that all users share. So such a request never stands in a
 //! line behind its user's guests, and one that would wait long for its turn is refused.
@@ -21,7 +22,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::OptionFuture;
-use host::{Budget, Charge, Host, Stopwatch};
+use host::{Charge, Host, Stopwatch};
 use parking_lot::Mutex;
 use protocol::cluster::Traffic;
 use protocol::users::{Limit, LimitHit, UserLoad};
@@ -31,6 +32,7 @@ use tokio::task::coop::consume_budget;
 use tokio::task::yield_now;
 use tokio::time::{Instant, sleep, timeout};
 
+use crate::qos::disk_window::DiskWindow;
 use crate::qos::line::{Line, PRUNE_PERIOD, Queued};
 
 /// A user counts as active for this long after a read or a write.
@@ -53,10 +55,6 @@ const REST_MIN: Duration = Duration::from_millis(1);
 /// A user is throttled for this long after passing a limit, and then rests this many times as long as each step took.
 const THROTTLED_FOR: Duration = Duration::from_secs(3);
 const THROTTLED_REST_FACTOR: u32 = 9;
-/// The bytes that one user may have in the disk's queue, while another user is active.
-const DISK_WINDOW: usize = 4 << 20;
-/// The least that one write or read counts for in that window.
-const DISK_COST_MIN: usize = 4 << 10;
 /// The memory that the lists of records in one user's answers may take, until they are encoded.
 const LISTS_BUDGET: usize = 16 << 20;
 /// `status` names a user once the server has been healing that user's new writes for this long, with no gap as long.
@@ -93,7 +91,7 @@ pub(crate) struct Share {
     queue: Arc<tokio::sync::Mutex<()>>,
     /// A guest's requests wait here first, so that only one of them is in `queue`.
     guest_line: Option<tokio::sync::Mutex<()>>,
-    disk_window: Budget,
+    pub(super) disk_window: DiskWindow,
     /// Held from before a list of records is built until it has been charged to `lists`.
     listing: tokio::sync::Mutex<()>,
     lists: Semaphore,
@@ -178,7 +176,7 @@ impl Shares {
                 activity: self.activity.clone(),
                 queue: Arc::clone(&queue),
                 guest_line,
-                disk_window: Budget::new(DISK_WINDOW),
+                disk_window: DiskWindow::new(),
                 listing: Default::default(),
                 lists: Semaphore::new(LISTS_BUDGET),
                 line: Mutex::new(Line::new()),
@@ -224,7 +222,7 @@ impl Shares {
 
 impl Share {
     /// Whether [`Self::await_turn`] would neither wait nor overtake anybody, for a caller that is `own` of the waiters itself.
-    fn has_turn(&self, own: usize) -> bool {
+    pub(super) fn has_turn(&self, own: usize) -> bool {
         let (quantum, account) = (self.quantum(), self.account.lock());
         account.waiting == own && account.deficit < quantum && account.rest < REST_MIN
     }
@@ -292,7 +290,7 @@ impl Share {
 
     /// It takes a system call to tell a long step from one that was preempted. So only a user who has lately seemed to take
     /// one, beside another user, is timed in that way. The others' steps earn no rest.
-    fn step<T>(&self, overhead: Duration, step: impl FnOnce() -> T) -> T {
+    pub(super) fn step<T>(&self, overhead: Duration, step: impl FnOnce() -> T) -> T {
         let began = Instant::now();
         let is_suspect = self.account.lock().suspect_until.is_some_and(|until| began < until);
         let stopwatch = (is_suspect && self.is_contended()).then(Stopwatch::start);
@@ -340,17 +338,13 @@ impl Share {
 
     /// Waits for room in the disk's queue. The bytes count until the permit is dropped.
     pub(crate) async fn await_disk(&self, bytes: usize) -> Option<Charge> {
-        let charge = || self.disk_window.clone().charge(bytes.max(DISK_COST_MIN));
+        let charge = || self.disk_window.charge(bytes);
         OptionFuture::from(self.is_contended().then(charge)).await
     }
 
     /// The same, unless it would wait.
     pub(crate) fn try_disk(&self, bytes: usize) -> Option<Option<Charge>> {
-        if self.is_contended() {
-            self.disk_window.try_charge(bytes.max(DISK_COST_MIN)).map(Some)
-        } else {
-            Some(None)
-        }
+        if self.is_contended() { self.disk_window.try_charge(bytes).map(Some) } else { Some(None) }
     }
 
     /// Counts a request toward naming the user's busiest file.
