@@ -33,6 +33,10 @@ use crate::ops::write_admission::PARKED_COST;
 
 /// Encoded bytes of one user's writes that have not been answered.
 const WRITE_BUDGET: usize = 72 << 20;
+/// With write-behind it is this part of the streams' memory, if that is more. Every rank of the node then begins its stream at
+/// once, with calls that wait for the servers or for a claim, and those should not have to wait in local files.
+const WRITE_BUDGET_DIVISOR: usize = 4;
+const WRITE_BUDGET_MAX: usize = 1 << 30;
 
 /// Fragments and results of one user's reads that have not been answered.
 const READ_BUDGET: usize = 64 << 20;
@@ -108,6 +112,8 @@ impl Volume {
             publications: publications.clone(),
             sightings: Default::default(),
         });
+        let stream_memory = client.servers().options().write_behind.unwrap_or(0);
+        let write_budget = (stream_memory / WRITE_BUDGET_DIVISOR).clamp(WRITE_BUDGET, WRITE_BUDGET_MAX);
         Self {
             appends: Appends {
                 files: files.clone(),
@@ -141,7 +147,7 @@ impl Volume {
             control_replies: Default::default(),
             patience: Patience::default(),
             kernel_queues: Arc::default(),
-            writes: Budget::shrinking(WRITE_BUDGET, FULL_SHARES),
+            writes: Budget::shrinking(write_budget, FULL_SHARES),
             reads: Budget::shrinking(READ_BUDGET, FULL_SHARES),
             stalled_reads: Budget::shrinking(READ_BUDGET, FULL_SHARES),
             writebacks: PerUser::new(WRITEBACKS),

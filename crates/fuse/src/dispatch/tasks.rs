@@ -241,6 +241,14 @@ impl Dispatcher {
         write.try_admit();
         let claimed = (end.is_some() && write.file.claims.ends_at(offset)).then(|| Box::new(write.clone()));
         let buffered = if claimed.is_some() { Ok(false) } else { self.volume.try_buffer(&write, bytes) };
+        if matches!(buffered, Ok(true))
+            && let Some(room) = write.await_stream_room()
+        {
+            let volume = self.volume.clone();
+            let answer =
+                async move { volume.early_answers.store_and_answer(write, room.map(Ok), conclude).await };
+            return self.volume.client.host().detach(answer.instrument(span(asked)));
+        }
         if !matches!(buffered, Ok(false)) {
             return conclude(
                 buffered.map(drop).map_err(|error| span(asked).in_scope(|| Failure::from(error).0)),

@@ -85,6 +85,11 @@ impl Write {
         self.may_return_early() && self.file.handle.writes_behind()
     }
 
+    /// What its answer should wait for once it is buffered: see [`client::Handle::await_stream_room`].
+    pub(crate) fn await_stream_room(&self) -> Option<impl Future<Output = ()> + use<>> {
+        self.may_stream().then(|| self.file.handle.await_stream_room(self.offset + self.length as u64))?
+    }
+
     /// Such pages are the file's, and hold the stores of every process that has mapped them. The kernel does not send
     /// them again, so the write must not depend on whichever thread has set it off.
     pub(crate) fn is_of_mapped_pages(&self) -> bool {

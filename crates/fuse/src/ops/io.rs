@@ -106,6 +106,8 @@ impl Volume {
                 Intent::Either => return volume.appends.write_if_vacant(&write, &bytes).await,
                 Intent::Plain if may_buffer => return Ok(handle.write_all(write.offset, &bytes).await?),
                 Intent::Plain if write.may_stream() && handle.stream(write.offset, &bytes).await? => {
+                    drop(bytes);
+                    OptionFuture::from(write.await_stream_room()).await;
                     return Ok(());
                 }
                 Intent::Plain => {

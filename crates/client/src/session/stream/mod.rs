@@ -41,12 +41,14 @@ use tokio::time::timeout;
 
 use super::Handle;
 use crate::{Buffering, Error, Result};
-use state::{Offer, Stream, Writer};
+use state::{Offer, Phase, State, Stream, Writer};
 
 /// A larger write goes to the servers, where it is pipelined anyway.
 const WRITE_MAX: usize = 16 << 20;
 /// Nothing wakes a write when a late renewal is answered, so a write that waits looks again this often.
 const RECHECK: Duration = Duration::from_millis(20);
+/// The longest that [`Handle::await_stream_room`] waits. Its caller cannot be interrupted meanwhile.
+const ROOM_WAIT_MAX: Duration = Duration::from_millis(500);
 
 impl Handle {
     /// Whether this descriptor's sequential writes may be buffered under claims: see [`crate::Options::write_behind`].
@@ -86,6 +88,17 @@ impl Handle {
             Ok(false)
         };
         Box::pin(self.servers().in_time(offers)).await
+    }
+
+    /// A wait until the stream that has come to this offset has room for another write. `None` if it has that now.
+    ///
+    /// It is for a caller that must copy a write in order to keep it waiting, as a mount must. If such a caller delays its answer
+    /// to the write before, the bytes wait in the program's own memory instead.
+    pub fn await_stream_room(&self, offset: u64) -> Option<impl Future<Output = ()> + use<>> {
+        let stream = self.0.watch.buffer.streams.at(self.0.watch.descriptor.0, offset)?;
+        let has_room = |state: &State| state.phase > Phase::Accepting || state.backlog.admits(state.frontier);
+        let must_wait = !has_room(&stream.state.lock());
+        must_wait.then_some(async move { drop(timeout(ROOM_WAIT_MAX, stream.until(has_room)).await) })
     }
 
     /// For `fsync` and `close`: see [`data::File::end_lost_streams`].
