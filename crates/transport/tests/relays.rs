@@ -80,3 +80,40 @@ fn a_link_stays_on_its_relay_if_the_direct_route_passes_only_handshakes() {
     });
     run.outcome.unwrap();
 }
+
+/// Takes a long time over every call.
+struct Backlogged;
+
+impl Endpoint for Backlogged {
+    fn receive(self: Arc<Self>, _: Message, responder: Responder) {
+        responder.later(async |responder| {
+            sleep(Duration::from_secs(30)).await;
+            responder.send(Message::default());
+        });
+    }
+}
+
+#[test]
+fn a_link_keeps_its_connection_and_its_calls_when_a_server_is_only_held_up() {
+    let run = simhost::run(0, Tracing::Off, async |world| {
+        let (key, mut ports) = (ClusterKey::from_bytes([1; 32]), Vec::new());
+        let endpoints: [(_, Arc<dyn Endpoint>); 2] =
+            [("server", Arc::new(Backlogged)), ("relay", Arc::new(Obliging))];
+        for (name, endpoint) in endpoints {
+            let (host, services) = (world.node(name).boot(), vec![(Service::Store, endpoint)]);
+            ports.push(serve(&host, &format!("{name}:1"), key.clone(), services).await.unwrap());
+        }
+        let (client, relays): (_, Relays) =
+            (world.node("client").boot(), Arc::new(|| vec!["relay:1".into()]));
+        let link = Link::with_relays(&client, "server:1", Service::Store, key.into(), Some(relays));
+        let call = link.call(Message::default());
+        for _ in 0..2 {
+            sleep(Duration::from_millis(2500)).await;
+            world.node("server").pause();
+            sleep(Duration::from_secs(5)).await;
+            world.node("server").resume();
+        }
+        assert!(call.await.is_ok() && !link.is_relayed());
+    });
+    run.outcome.unwrap();
+}

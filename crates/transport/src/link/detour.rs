@@ -22,6 +22,9 @@ const RELAYS_PER_ROUND: usize = 3;
 const ROUND: Duration = TICK.saturating_mul(2);
 /// A round's relays are dialled this far apart, so that one is enough if it works.
 const RELAY_STAGGER: Duration = Duration::from_millis(150);
+/// A target that is slow to shake hands is overloaded or has been paused, and its old connection is probably only late as well. So
+/// that connection gets this many times as long as the handshake took, up to a round, before its calls are failed and sent again.
+const GRACE_PER_HANDSHAKE_TIME: u32 = 4;
 
 /// One round of a search, whose first dial has been paid for.
 pub(super) struct Round {
@@ -61,15 +64,27 @@ impl Dialer {
     }
 
     /// A new connection, if one of the relays shows that the target is alive. It is a direct one if that works and is trusted,
-    /// as when the target has just restarted.
-    pub(super) async fn find_detour(&self, round: Round, trusts_direct: bool) -> Option<Route> {
+    /// as when the target has just restarted. If it would replace a connection, that gets time to speak first.
+    pub(super) async fn find_detour(
+        &self,
+        round: Round,
+        trusts_direct: bool,
+        replaces: bool,
+    ) -> Option<Route> {
         let began = Instant::now();
         let tunnel = timeout(ROUND, self.first_tunnel(&round)).await.ok()?;
         self.host.dial_budget().refund(round.paid.into_inner());
+        let grace = sleep(if replaces {
+            ROUND.min(began.elapsed() * GRACE_PER_HANDSHAKE_TIME)
+        } else {
+            Duration::ZERO
+        });
         // On a congested link every handshake is slow, and the quickest of several tunnels would often win a fair race.
         if trusts_direct && let Ok(Ok(direct)) = timeout(ROUND + began.elapsed() * 3, self.dial()).await {
+            grace.await;
             return Some(Route::Direct(direct));
         }
+        grace.await;
         tracing::warn!(
             rare = Cue::Relayed.text(),
             address = self.address,

@@ -90,7 +90,7 @@ impl Dialer {
                 loop {
                     let Some(round) = self.await_round(is_first).await else { continue };
                     is_first = false;
-                    if let Some(route) = self.find_detour(round, !is_recent(last_stall)).await {
+                    if let Some(route) = self.find_detour(round, !is_recent(last_stall), true).await {
                         return route;
                     }
                 }
@@ -126,7 +126,7 @@ impl Dialer {
                 sleep(pause).await;
                 let Some(round) = self.await_round(is_first).await else { continue };
                 (pause, is_first) = (MOST_DETOUR_PAUSE.min(pause * 3 / 2), false);
-                if let Some(route) = self.find_detour(round, true).await {
+                if let Some(route) = self.find_detour(round, true, false).await {
                     return route;
                 }
             }
