@@ -77,8 +77,8 @@ pub(crate) struct Lanes {
     width_min: usize,
     /// How many tasks have been dealt to lanes.
     dealt: AtomicUsize,
-    /// When the load was last measured, and the process's CPU time then.
-    measured: Mutex<(Instant, Duration)>,
+    /// When the load was last measured, and the process's CPU time then, if that was read.
+    measured: Mutex<(Instant, Option<Duration>)>,
     /// What connections have spent outside the state lock since.
     unlocked_nanos: AtomicU64,
 }
@@ -93,7 +93,7 @@ impl Lanes {
             width: AtomicUsize::new(*widths.start()),
             width_min: *widths.start(),
             dealt: AtomicUsize::new(0),
-            measured: Mutex::new((Instant::now(), cpu_time())),
+            measured: Mutex::new((Instant::now(), None)),
             unlocked_nanos: AtomicU64::new(0),
         })
     }
@@ -176,11 +176,17 @@ impl Lanes {
         let Some(mut measured) = self.measured.try_lock().filter(|it| now >= it.0 + LOAD_PERIOD) else {
             return;
         };
-        let (then, cpu_then) = std::mem::replace(&mut *measured, (now, cpu_time()));
+        let (then, cpu_then) = *measured;
         let unlocked = Duration::from_nanos(self.unlocked_nanos.swap(0, Relaxed));
-        let load = (measured.1 - cpu_then)
-            .min(unlocked.mul_f64(LOAD_PER_UNLOCKED_TIME))
-            .div_duration_f64(now - then);
+        let load_max = LOAD_PER_UNLOCKED_TIME * unlocked.div_duration_f64(now - then);
+        // Reading the CPU clock is a system call that visits every thread, so a server that is surely idle does without.
+        let cpu = (load_max >= SHRINK_BELOW).then(cpu_time);
+        *measured = (now, cpu);
+        let load = match (cpu, cpu_then) {
+            (Some(cpu), Some(cpu_then)) => load_max.min((cpu - cpu_then).div_duration_f64(now - then)),
+            (Some(_), None) => return,
+            (None, _) => load_max,
+        };
         self.width.store(
             next_width(self.width.load(Relaxed), load).clamp(self.width_min, self.runtimes.len()),
             Relaxed,
