@@ -65,7 +65,7 @@ Withheld fragments and unbounded cuts were left open here. [attacks.md](attacks.
 | | limit | past it |
 |---|---|---|
 | The server's thread | an equal share among the users that want it, however many connections each has | wait |
-| The disk's queue | 4 MiB for a user's guests and 4 MiB for that user's calls through mounts, while another user is active | wait |
+| The disk's queue | 4 MiB for a user's guests and 4 MiB for that user's calls through mounts, while another user is active. On a fast disk, [writes get up to 32 MiB](lanes.md#the-second-user). | wait |
 | Lists of records in answers that are not yet encoded | 16 MiB and one answer more, for the guests and for the mounts likewise | wait |
 | Requests from mounts that have waited 0.5 s for the user's turn, in memory that all users share | 2 MiB, while another user is active. They never queue behind the user's guests. | refused, and the mount sends them again |
 | Leases on bytes, which only mounts get | One for each file that a mount has read ahead in or mapped, so they are bounded by its open files | |
