@@ -5,8 +5,10 @@
 //! seat that it would fill has room in its server's [window](link::window), and it chooses those seats only then. A server that
 //! answers twice as fast has room twice as often, and so the job goes at the sum of the servers' speeds.
 //!
-//! - A window has room while one more fragment should be answered within [`TARGET`]. It always has room for one. Until the server has
-//!   answered, it has room for no more, which bounds what a slow or dead server can be sent before it is found out.
+//! - A window has room while the fragments that are in it should be answered within [`TARGET`], and it is not
+//!   [crowded](CROWDED_FACTOR).
+//! - Until a server has answered, its window has room for one fragment. That bounds what a slow or dead server can be sent
+//!   before it is found out.
 //! - A record keeps to the first k + m seats, where it is cheapest to read, except for those that miss the target and are slower than
 //!   most. A spare seat takes the place of one only if it is clearly quicker.
 //! - Each record waits by itself, so one that is bound for a slow group holds up no other.
@@ -17,13 +19,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use layout::{Code, Stripe};
-use link::health::Threshold;
+use link::health::{Reading, Threshold};
 use link::window::{Booking, Load};
 use protocol::{Seat, Seats};
 use tokio::time::{Instant, timeout};
 
 use crate::Servers;
-use crate::seating::{Fitness, Seating};
+use crate::seating::{Fitness, Seating, cramping, median};
 use crate::servers::GroupConns;
 
 /// Temporary, for trials on separate machines.
@@ -33,10 +35,13 @@ pub fn tunable(name: &str, usual: f64) -> f64 {
 
 /// How long a fragment may be expected to take. It is several commits of a busy disk, so that a server always has the next at hand.
 static TARGET: std::sync::LazyLock<Duration> =
-    std::sync::LazyLock::new(|| Duration::from_secs_f64(tunable("STRIPELINE_TARGET_MS", 300.0) / 1e3));
+    std::sync::LazyLock::new(|| Duration::from_secs_f64(tunable("STRIPELINE_TARGET_MS", 250.0) / 1e3));
 /// A spare seat's time counts this many times, because its fragment costs the writer an encoding and each reader a decoding.
 static SPARE_PENALTY: std::sync::LazyLock<f64> =
     std::sync::LazyLock::new(|| tunable("STRIPELINE_SPARE_PENALTY", 1.5));
+/// With a thousand clients, even one fragment from each is a long queue. So if a fragment should take this many times the target, even
+/// an empty window has no room until that prediction has faded. A lower factor would idle a client whose own link is slow.
+const CROWDED_FACTOR: u32 = 4;
 /// A record's target grows by [`TARGET`] each time that it has waited this long. It needs room at twenty servers at once, so younger
 /// records of other groups could otherwise starve it.
 const AGING: Duration = Duration::from_secs(1);
@@ -60,17 +65,22 @@ pub(crate) struct Placement {
 #[derive(Clone, Copy, Default)]
 struct Prospect {
     load: Load,
+    /// How long its fragment should take, and how much of that is spent behind this client's others.
     time: Duration,
+    behind_own: Duration,
     /// Its server is down or full.
     is_useless: bool,
+    /// See [`cramping`].
+    cramping: Duration,
 }
 
 impl Prospect {
     fn has_room(&self, target: Duration) -> bool {
-        self.load.outstanding == 0
-            || self.load.seconds_per_byte.is_some() && self.time <= target
+        let Load { outstanding, seconds_per_byte, quiet } = self.load;
+        let is_known_or_idle = seconds_per_byte.is_some() || outstanding == 0;
+        is_known_or_idle && self.behind_own <= target && self.time <= CROWDED_FACTOR * target
             || self.is_useless
-            || self.load.quiet >= SILENCE_MAX
+            || outstanding > 0 && quiet >= SILENCE_MAX
     }
 }
 
@@ -114,29 +124,28 @@ fn prospects(roster: &GroupConns, stripe: &Stripe, now: Instant) -> Vec<Prospect
     let loads = Vec::from_iter(stripe.code.seats().map(|seat| roster.peer(seat).window.load(now)));
     let usual = median(loads.iter().filter_map(|load| load.seconds_per_byte)).unwrap_or_default();
     let bytes = stripe.range.len().div_ceil(stripe.code.k());
-    let prospect = |(seat, load): (Seat, Load)| {
-        let reading = roster.peer(seat).reading(now);
-        Prospect { load, time: load.time_for(bytes, usual), is_useless: reading.down || reading.is_full }
+    let readings = Vec::from_iter(stripe.code.seats().map(|seat| roster.peer(seat).reading(now)));
+    let cramping = cramping(&readings);
+    let prospect = |(reading, load): (&Reading, Load)| Prospect {
+        load,
+        time: load.time_for(bytes, usual),
+        behind_own: load.time_to_drain(usual),
+        is_useless: reading.down || reading.is_full,
+        cramping: cramping(reading),
     };
-    stripe.code.seats().zip(loads).map(prospect).collect()
+    readings.iter().zip(loads).map(prospect).collect()
 }
 
 fn choose(code: Code, prospects: &[Prospect]) -> Seating {
     // If most seats miss the target, the client's own link or the whole cluster is the limit, and other seats would be no better.
     let usual = median(prospects[..code.filled()].iter().map(|it| it.time)).unwrap_or_default();
     Seating::choose(code, |seat| {
-        let Prospect { time, is_useless, .. } = prospects[seat.index()];
-        match if code.is_spare(seat) { time.mul_f64(*SPARE_PENALTY) } else { time } {
+        let Prospect { time, is_useless, cramping, .. } = prospects[seat.index()];
+        match cramping + if code.is_spare(seat) { time.mul_f64(*SPARE_PENALTY) } else { time } {
             _ if is_useless => Fitness::Useless,
             // Among spare seats the quickest is taken, since readers have no preference.
             time if time > usual.max(*TARGET) || code.is_spare(seat) => Fitness::Slow(time),
             _ => Fitness::Fit,
         }
     })
-}
-
-fn median<T: Copy + PartialOrd>(values: impl Iterator<Item = T>) -> Option<T> {
-    let mut values = Vec::from_iter(values);
-    values.sort_by(|a, b| a.partial_cmp(b).expect("times are numbers"));
-    values.get(values.len() / 2).copied()
 }

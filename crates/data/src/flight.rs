@@ -469,7 +469,7 @@ impl Flight {
             if due.is_empty() {
                 break;
             }
-            self.encode_spares(&mut state, due);
+            self.encode_spares(&mut state);
             due.iter().for_each(|seat| self.send(&mut state, seat));
         }
         match state.stage {
@@ -484,12 +484,12 @@ impl Flight {
         result
     }
 
-    /// Gives those of these seats that are spare their fragments, in one pass over the record.
-    fn encode_spares(&self, state: &mut State, seats: Seats) {
+    /// Gives the spare seats that are to be sent anything their fragments, in one pass over the record.
+    fn encode_spares(&self, state: &mut State) {
         let stripe = &self.header.stripe;
         let lacks =
             |seat: &Seat| stripe.code.is_spare(*seat) && state.slots[seat.index()].fragment.is_empty();
-        let spares = Vec::from_iter(seats.iter().filter(lacks));
+        let spares = Vec::from_iter(state.sending.recipients().iter().filter(lacks));
         let fragments = stripe.encode_spares(&spares, |seat| state.slots[seat.index()].fragment.clone());
         for (seat, fragment) in spares.into_iter().zip(fragments) {
             state.slots[seat.index()].fragment = fragment;

@@ -1,6 +1,6 @@
 //! Which seats a record fills, in a group with [spare seats](Code::spares).
 //!
-//! A record goes to the first k + m seats, where readers look for it. But a seat whose server is down, full or slow is left *free*,
+//! A record goes to the first k + m seats, where readers look for it. But a seat whose server is down, slow or short of room is left *free*,
 //! and the first spare seat that is none of those takes its place. The free seats are also the write's reserve: one is called up
 //! for each member that fails, and as many as the quorum lacks when members are overdue.
 //!
@@ -18,6 +18,24 @@ use protocol::{Seat, Seats};
 /// jitter, and going around that would cost the writer an encoding, and readers a decoding and a round trip.
 const SLOW_FACTOR: f64 = 2.0;
 const SLOW_MARGIN: Duration = Duration::from_millis(10);
+/// A server counts as this much slower if it has less than half the usual share of its disk free. Fast servers would otherwise
+/// fill first, and leave a group too few seats with room. It is still preferred to a server that is silent.
+const CRAMPED_PENALTY: Duration = Duration::from_secs(1);
+
+/// How much slower each of a group's servers counts for its lack of room. With the usual disk half full, that begins at 75%.
+pub(crate) fn cramping(group: &[Reading]) -> impl Fn(&Reading) -> Duration + use<> {
+    let usual = median(group.iter().filter_map(|it| it.free_percent)).unwrap_or_default();
+    move |reading| match reading.free_percent {
+        Some(free) if free < usual / 2 => CRAMPED_PENALTY,
+        _ => Duration::ZERO,
+    }
+}
+
+pub(crate) fn median<T: Copy + PartialOrd>(values: impl Iterator<Item = T>) -> Option<T> {
+    let mut values = Vec::from_iter(values);
+    let middle = values.len().checked_sub(1)? / 2;
+    Some(*values.select_nth_unstable_by(middle, |a, b| a.partial_cmp(b).expect("they are numbers")).1)
+}
 
 /// How much a writer would like to avoid a server, least first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -30,9 +48,9 @@ pub(crate) enum Fitness {
 }
 
 impl Fitness {
-    /// Judges a server in a group whose writes usually take this long.
-    pub(crate) fn of(reading: &Reading, usual_time: Duration) -> Self {
-        match reading.faded_write_time() {
+    /// Judges a server in a group whose writes usually take this long. See [`cramping`].
+    pub(crate) fn of(reading: &Reading, usual_time: Duration, cramping: Duration) -> Self {
+        match reading.faded_write_time() + cramping {
             _ if reading.down || reading.is_full => Self::Useless,
             time if time > usual_time.mul_f64(SLOW_FACTOR) + SLOW_MARGIN => Self::Slow(time),
             _ => Self::Fit,

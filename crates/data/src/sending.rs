@@ -153,6 +153,11 @@ impl Sending {
         if self.phase == Phase::Offer { self.seating.ration(due, self.holders) } else { due }
     }
 
+    /// The members that may be sent a request, now or later.
+    pub(crate) fn recipients(&self) -> Seats {
+        self.seating.filled() - self.left
+    }
+
     /// Whether a second round need not bring this member its bytes.
     pub(crate) fn has_fragment(&self, seat: Seat) -> bool {
         self.keepers.contains(seat)

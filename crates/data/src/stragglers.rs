@@ -16,7 +16,7 @@ use std::time::Duration;
 
 use protocol::{Header, Seat, Seats};
 
-use crate::seating::{Fitness, Seating};
+use crate::seating::{Fitness, Seating, cramping, median};
 use crate::servers::GroupConns;
 use link::health::{Reading, Threshold};
 use link::target::Target;
@@ -41,8 +41,8 @@ pub(crate) fn choose(
 ) -> Choice {
     let (code, now) = (header.stripe.code, tokio::time::Instant::now());
     let readings = Vec::from_iter(code.seats().map(|seat| roster.peer(seat).reading(now)));
-    let (usual_time, usual_rate) =
-        (median_write_time(&readings[..code.filled()]), Reading::median(&readings));
+    let usual_time = median(readings[..code.filled()].iter().map(Reading::write_time)).unwrap_or_default();
+    let usual_rate = Reading::median(&readings);
     let outliers: Seats = code
         .seats()
         .filter(|seat| readings[seat.index()].is_outlier(usual_rate, Threshold::TO_AVOID))
@@ -56,7 +56,9 @@ pub(crate) fn choose(
     if let Some(seating) = placed.filter(|_| code.spares() > 0) {
         return undeferred(seating.clone(), outliers.iter().filter(|it| readings[it.index()].down).collect());
     }
-    let seating = Seating::choose(code, |seat| Fitness::of(&readings[seat.index()], usual_time));
+    let cramping = cramping(&readings);
+    let fitness = |reading| Fitness::of(reading, usual_time, cramping(reading));
+    let seating = Seating::choose(code, |seat| fitness(&readings[seat.index()]));
     // These have no bytes to hold back.
     if header.is_claim_or_release() {
         return undeferred(seating, outliers);
@@ -78,9 +80,4 @@ pub(crate) fn choose(
     });
     deferred.truncate(code.losses() - 1 - usize::from(is_offer));
     Choice { seating, deferred, outliers, usual_time }
-}
-
-fn median_write_time(readings: &[Reading]) -> Duration {
-    let mut times: Vec<_> = readings.iter().map(Reading::write_time).collect();
-    *times.select_nth_unstable((readings.len() - 1) / 2).1
 }

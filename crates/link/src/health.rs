@@ -17,6 +17,8 @@ const SILENCE: Duration = Duration::from_millis(600);
 pub const LEAST_COST: usize = 4096;
 /// A server whose connection failed, or that is full, is avoided for this long, and then tried again.
 const SHUNNED: Duration = Duration::from_secs(1);
+/// What a server has said of its free room is believed for this long. One that is avoided says nothing new.
+const ROOM_MEMORY: Duration = Duration::from_secs(10);
 /// An outlier's rate is this many times lower than the median of its group.
 const OUTLIER_FACTOR: f64 = 4.0;
 
@@ -55,6 +57,8 @@ pub struct Health {
     failed: Option<Instant>,
     /// When it last refused a call for lack of room.
     full: Option<Instant>,
+    /// The share of its disk that it last said was free, and when.
+    free_percent: Option<(u8, Instant)>,
     write_latency: Duration,
     read_latency: Duration,
     last_read: Instant,
@@ -70,6 +74,8 @@ pub struct Reading {
     pub down: bool,
     /// Whether it has lately refused a call for lack of room.
     pub is_full: bool,
+    /// The share of its disk that is free, if it has said so lately.
+    pub free_percent: Option<u8>,
     /// How long the calls in flight should take from first to last, if there are any.
     pub queue_time: Option<Duration>,
     /// How long it has had no call in flight.
@@ -95,6 +101,7 @@ impl Health {
             last_cost: 0.0,
             failed: None,
             full: None,
+            free_percent: None,
             write_latency: Duration::ZERO,
             read_latency: Duration::ZERO,
             last_read: now,
@@ -154,6 +161,11 @@ impl Health {
         self.full = Some(now);
     }
 
+    /// It has said how full its disk is.
+    pub fn note_room(&mut self, full_percent: u8, now: Instant) {
+        self.free_percent = Some((100u8.saturating_sub(full_percent), now));
+    }
+
     /// The measurements as of now.
     pub fn read(&mut self, now: Instant) -> Reading {
         self.advance(now);
@@ -168,6 +180,7 @@ impl Health {
             rate: (self.waited > 1e-6).then(|| at_most.min(self.delivered / self.waited)),
             down: self.failed.is_some_and(|at| now < at + SHUNNED),
             is_full: self.full.is_some_and(|at| now < at + SHUNNED),
+            free_percent: self.free_percent.filter(|&(_, at)| now < at + ROOM_MEMORY).map(|(free, _)| free),
             queue_time,
             idle,
             write_latency: self.write_latency,

@@ -393,8 +393,9 @@ impl SentWrite {
         let ack = decode().inspect_err(|miss| log_miss::<Write>(self.peer.server, miss));
         self.gauged.iter().for_each(|waiting| waiting.conclude(self.bytes, ack.as_ref().map(|_| 0), now));
         self.gauged.iter().for_each(|waiting| timing::Stage::FragmentWrite.record(now - waiting.began));
-        if let Ok(Ack { cursor: Some(cursor), .. }) = ack {
-            self.peer.note_cursor(cursor, now);
+        if let Ok(Ack { cursor, full_percent, .. }) = ack {
+            cursor.into_iter().for_each(|cursor| self.peer.note_cursor(cursor, now));
+            self.peer.gauge.lock().note_room(full_percent, now);
         }
         ack
     }

@@ -74,15 +74,26 @@ impl Window {
 }
 
 impl Load {
-    /// How long a fragment of this length should take. A server with no samples is taken to have the `usual` seconds for each byte.
-    pub fn time_for(&self, bytes: usize, usual: f64) -> Duration {
-        let time = |bytes| Duration::from_secs_f64(self.seconds_per_byte.unwrap_or(usual) * bytes as f64);
-        let bytes = bytes.max(FRAGMENT_BYTES_MIN);
-        if self.outstanding > 0 {
-            return time(self.outstanding + bytes).max(self.quiet + time(bytes));
+    /// How long the outstanding fragments should take. A server with no samples is taken to have the `usual` seconds for each byte.
+    pub fn time_to_drain(&self, usual: f64) -> Duration {
+        match self.outstanding {
+            0 => Duration::ZERO,
+            bytes => self.time(bytes, usual).max(self.quiet),
         }
-        let forgiveness = (2 * time(bytes)).clamp(FORGIVENESS_MIN, FORGIVENESS_MAX);
-        time(bytes).mul_f64((-self.quiet.div_duration_f64(forgiveness)).exp())
+    }
+
+    /// How long one more fragment of this length should take.
+    pub fn time_for(&self, bytes: usize, usual: f64) -> Duration {
+        let alone = self.time(bytes.max(FRAGMENT_BYTES_MIN), usual);
+        if self.outstanding > 0 {
+            return self.time_to_drain(usual) + alone;
+        }
+        let forgiveness = (2 * alone).clamp(FORGIVENESS_MIN, FORGIVENESS_MAX);
+        alone.mul_f64((-self.quiet.div_duration_f64(forgiveness)).exp())
+    }
+
+    fn time(&self, bytes: usize, usual: f64) -> Duration {
+        Duration::from_secs_f64(self.seconds_per_byte.unwrap_or(usual) * bytes as f64)
     }
 }
 

@@ -275,6 +275,8 @@ pub struct Ack {
     pub overwrites: bool,
     /// Its narrow records take so much of its free room that it wants no more of those that waste any.
     pub prefers_wide: bool,
+    /// How much of its disk can take no more fragments. Writers with spare seats go around the fullest servers.
+    pub full_percent: u8,
     /// This narrow record lies over a wide one that may be in doubt or lost, and that only a wide record can replace.
     pub needs_wide: bool,
     /// Its wall clock as it answers. See [`crate::file_time`].
@@ -325,6 +327,7 @@ impl Ack {
             cursor: None,
             overwrites: false,
             prefers_wide: false,
+            full_percent: 0,
             needs_wide: false,
             clock,
             written,

@@ -15,6 +15,7 @@ pub(crate) struct NarrowRoom {
     /// Fragments that have come since the last heartbeat, and whose marks have not. Only a mark adds to `taken`.
     unmarked: AtomicU64,
     free: AtomicU64,
+    total: AtomicU64,
 }
 
 impl NarrowRoom {
@@ -31,6 +32,7 @@ impl NarrowRoom {
     /// Deleted files' fragments go uncounted, so the count is also held to what the disk has.
     pub(crate) fn note_space(&self, space: Space) {
         self.free.store(space.free, Relaxed);
+        self.total.store(space.total, Relaxed);
         self.unmarked.store(0, Relaxed);
         self.taken.fetch_min(space.used, Relaxed);
     }
@@ -42,6 +44,12 @@ impl NarrowRoom {
 
     pub(crate) fn is_partly_taken(&self) -> bool {
         self.taken.load(Relaxed) > 0 && !self.is_spent()
+    }
+
+    /// As of the last heartbeat: see [`protocol::store::Ack::full_percent`].
+    pub(crate) fn full_percent(&self) -> u8 {
+        let (free, total) = (self.free.load(Relaxed), self.total.load(Relaxed));
+        (u128::from(total.saturating_sub(free)) * 100 / u128::from(total.max(1))) as u8
     }
 
     pub(crate) fn is_spent(&self) -> bool {

@@ -145,6 +145,7 @@ impl Server {
                 self.narrow_room.note_unmarked(header.stripe.sealed_len(member.shard_id.seat));
             }
             ack.prefers_wide = self.narrow_room.is_spent();
+            ack.full_percent = self.narrow_room.full_percent();
             ack.needs_wide = header.stripe.code != member.group.code
                 && (member.undecided > 0 || member.has_formers())
                 && shard.hides_unhealed_wide_record(header)?;

@@ -388,6 +388,23 @@ fn writes_go_around_four_full_servers() {
     });
 }
 
+/// Its disk has room for all the records, so it refuses none.
+#[test]
+fn writes_go_around_a_server_that_is_far_fuller_than_the_others() {
+    scenario(async |site| {
+        let scene = Scene::set(site).await;
+        let cramped = site.world.node(&scene.names(&scene.mortal[..1]));
+        cramped.set_capacity(4 << 30);
+        cramped.set_foreign_bytes(3 << 30);
+        sleep(seconds(5)).await;
+        scene.write(RECORD, RECORDS).await;
+        // The writer learns of the room from an acknowledgement, which may trail behind the first records.
+        let later =
+            Vec::from_iter(scene.holders().await.into_iter().skip(RECORDS / 2).map(|(_, seats)| seats));
+        assert_eq!(later, [seats(0..=FILLED) - seats([scene.mortal[0]]); RECORDS / 2]);
+    });
+}
+
 #[test]
 fn a_compaction_ends_on_the_first_seats_alone() {
     scenario(async |site| {
