@@ -199,7 +199,7 @@ impl Volume {
         announce_close(handle).await;
         let drained = tokio::select! {
             biased;
-            drained = async { handle.drain().await.and(handle.end_lost_streams().await) } => drained.map_err(Failure::from),
+            drained = async { handle.drain_for_close().await.and(handle.end_lost_streams().await) } => drained.map_err(Failure::from),
             () = until_exit_is_stuck(caller, handle) => Err(Errno::EIO.into()),
         };
         let storers = || self.files.opens.read_write(file.node());

@@ -14,6 +14,7 @@
 //! | `memory.rs` | Bounds what all streams hold |
 //! | `backlog.rs` | Bounds how far one stream runs ahead of the servers |
 //! | `state.rs` | Accepts a write into the records that are being filled |
+//! | `syncs.rs` | Stores a stream's writes for another descriptor's `fsync` |
 //! | `task.rs` | Claims ahead, flushes, and ends the stream |
 //! | `losses.rs` | Says who must hear of a claim that could not be closed |
 //!
@@ -29,6 +30,7 @@ mod backlog;
 mod losses;
 pub(super) mod memory;
 mod state;
+mod syncs;
 pub(super) mod table;
 mod task;
 

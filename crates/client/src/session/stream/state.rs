@@ -1,6 +1,6 @@
 //! One stream's claims, and the record that it is filling.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -70,7 +70,10 @@ pub(super) struct State {
     /// Whether the bytes after the last claim cannot be had.
     pub is_blocked: bool,
     pub filling: Option<Record>,
-    pub in_flight: usize,
+    /// A sync waits for the bytes before this, so a record that has any is flushed though it is not full.
+    pub flush_before: u64,
+    /// Where the records that are being flushed begin.
+    pub in_flight: BTreeSet<u64>,
     pub backlog: Backlog,
     /// When a record last landed, or was sent while none was in flight.
     pub last_progress: Instant,
@@ -91,6 +94,12 @@ pub(super) struct Record {
 impl State {
     pub fn claimed_until(&self) -> u64 {
         self.claims.back().map_or(self.frontier, |claim| claim.range().end)
+    }
+
+    /// Every byte before this is stored or lost.
+    pub fn first_unstored(&self) -> u64 {
+        let filling = self.filling.as_ref().map(|record| record.room.start);
+        self.in_flight.first().copied().or(filling).unwrap_or(self.frontier)
     }
 
     /// Whether a rival, a recall or a lapse has taken any bytes from the frontier on.
@@ -156,7 +165,8 @@ impl Stream {
             claims: VecDeque::new(),
             is_blocked: false,
             filling: None,
-            in_flight: 0,
+            flush_before: start,
+            in_flight: BTreeSet::new(),
             backlog: Backlog::new(start),
             last_progress: Instant::now(),
             writes: 0,
@@ -171,7 +181,7 @@ impl Stream {
 
     pub fn stalled_for(&self) -> Duration {
         let state = self.state.lock();
-        if state.in_flight > 0 || state.phase > Phase::Accepting {
+        if !state.in_flight.is_empty() || state.phase > Phase::Accepting {
             state.last_progress.elapsed()
         } else {
             Duration::ZERO
@@ -212,7 +222,7 @@ impl Stream {
         };
         let Some(mut records) = records else {
             // With none of its own records to wait for, the stream would depend on others for memory.
-            if state.in_flight == 0 {
+            if state.in_flight.is_empty() {
                 self.stop_accepting(state);
             }
             return Offer::Wait;
@@ -240,7 +250,7 @@ impl Stream {
     }
 
     pub fn stop_accepting(&self, state: &mut State) {
-        if state.phase == Phase::Accepting && state.in_flight == 0 {
+        if state.phase == Phase::Accepting && state.in_flight.is_empty() {
             state.last_progress = Instant::now();
         }
         state.phase = state.phase.max(Phase::Releasing);

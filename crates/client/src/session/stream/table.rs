@@ -1,6 +1,6 @@
 //! One file's streams, and the runs of writes that may become streams.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -41,8 +41,9 @@ struct Table {
     streams: Vec<Arc<Stream>>,
     /// The latest last.
     runs: VecDeque<Run>,
-    /// How many synchronous writes a run needs, beyond its first, before it becomes a stream.
-    backoff: u32,
+    /// How many synchronous writes each descriptor's runs need, beyond the first, before they become streams. One rank's bad luck must
+    /// not cost the node's other ranks theirs.
+    backoffs: BTreeMap<u64, u32>,
     /// After a lone call has found its bytes taken, as an overwrite does, so many of the next do not ask. That doubles each time.
     lone_calls_to_skip: u32,
     lone_backoff: u32,
@@ -68,7 +69,9 @@ impl Table {
             (call.end - call.start, self.runs.iter().any(|it| it.descriptor == descriptor));
         let run = ending_at(call.start).and_then(|nth| self.runs.remove(nth));
         let (bytes, writes) = run.map_or((0, 0), |run| (run.bytes, run.writes));
-        if writes > self.backoff && bytes >= RUN_BYTES_MIN.min(chunk / 8) {
+        if writes > self.backoffs.get(&descriptor).copied().unwrap_or(0)
+            && bytes >= RUN_BYTES_MIN.min(chunk / 8)
+        {
             return Some(Stream::new(descriptor, call.start, None));
         }
         self.note(Run { descriptor, end: call.end, bytes: bytes + length, writes: writes + 1 });
@@ -117,6 +120,12 @@ impl Streams {
         join_all(streams.iter().map(|stream| stream.end())).await;
     }
 
+    /// The same for a descriptor's `fsync` or `close`, which lets other descriptors' busy streams go on: see [`super::syncs`].
+    pub async fn sync_for(&self, descriptor: u64) {
+        let streams = self.table.lock().streams.clone();
+        join_all(streams.iter().map(|stream| stream.sync_for(descriptor))).await;
+    }
+
     /// The longest that a stream has waited for any of its flushes.
     pub fn stalled_for(&self) -> Duration {
         self.table.lock().streams.iter().map(|stream| stream.stalled_for()).max().unwrap_or_default()
@@ -156,10 +165,14 @@ impl Streams {
                 if writes > 0 { 0 } else { BACKOFF_WRITES_MAX.min(table.lone_backoff * 2 + 1) };
             table.lone_calls_to_skip = table.lone_backoff;
         } else if writes >= WRITES_TO_PAY_OFF {
-            table.backoff = 0;
+            table.backoffs.remove(&stream.descriptor);
             table.note(Run { descriptor: stream.descriptor, end, bytes: RUN_BYTES_MIN, writes });
         } else {
-            table.backoff = BACKOFF_WRITES_MAX.min(table.backoff * 2 + 1);
+            let backoff = table.backoffs.entry(stream.descriptor).or_default();
+            *backoff = BACKOFF_WRITES_MAX.min(*backoff * 2 + 1);
+            if table.backoffs.len() > RUNS_MAX {
+                table.backoffs.pop_first();
+            }
         }
     }
 

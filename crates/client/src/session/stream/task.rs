@@ -60,6 +60,10 @@ impl Stream {
                 {
                     break;
                 }
+                if let Some(awaited) = state.filling.take_if(|record| record.room.start < state.flush_before)
+                {
+                    self.flush(state, &handle, awaited);
+                }
                 let starts =
                     if reserving.is_none() { state.next_claims(handle.layout()) } else { Vec::new() };
                 if !starts.is_empty() {
@@ -97,7 +101,7 @@ impl Stream {
         let streams = &handle.0.watch.buffer.streams;
         streams.retire(&self);
         self.progress.notify_waiters();
-        self.until(|state| state.in_flight == 0).await;
+        self.until(|state| state.in_flight.is_empty()).await;
         streams.remove(&self);
         drop(handle);
         self.state.lock().phase = Phase::Ended;
@@ -143,10 +147,10 @@ impl Stream {
 
     /// Gives a record a task of its own.
     pub(super) fn flush(self: &Arc<Self>, state: &mut State, handle: &Handle, record: Record) {
-        if state.in_flight == 0 {
+        if state.in_flight.is_empty() {
             state.last_progress = Instant::now();
         }
-        state.in_flight += 1;
+        state.in_flight.insert(record.room.start);
         let departure = state.backlog.depart(record.room.start..state.frontier.min(record.room.end));
         let (stream, owner) = (self.clone(), handle.clone());
         handle.0.watch.session.host.detach(async move {
@@ -161,7 +165,7 @@ impl Stream {
             if has_failed {
                 stream.stop_accepting(state);
             }
-            state.in_flight -= 1;
+            state.in_flight.remove(&range.start);
             state.backlog.land(departure);
             state.last_progress = Instant::now();
             stream.progress.notify_waiters();

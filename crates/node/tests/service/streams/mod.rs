@@ -8,6 +8,7 @@ mod reruns;
 mod room;
 
 use std::ops::Range;
+use std::time::Duration;
 
 use client::namespace::{Access, OpenOptions, ROOT, RenameMode, Striping};
 use client::{Client, Handle, Options, Sought};
@@ -104,6 +105,36 @@ fn a_stream_of_small_calls_is_stored_in_a_few_large_records_and_leaves_nothing_p
         assert_eq!(reader.file().allocated_in(0..64 * MIB).await.unwrap(), end);
         let report = check(site).await;
         assert_eq!((report.problems, report.records), (vec![], WARM_UP / CALL + 3));
+    });
+}
+
+#[test]
+fn one_ranks_syncs_do_not_end_another_ranks_busy_stream_on_the_same_node() {
+    with_two_clients(async |site, holder, other| {
+        let (busy, syncing, pause) = (open(&holder).await, open(&holder).await, Duration::from_millis(1));
+        site.world.node("holder").set_link_delay(5 * pause);
+        write(&syncing, 0, 8 * MIB..8 * MIB + 1, CALL).await;
+        buffer(&busy, 0..MIB).await;
+        let stream = async {
+            for offset in (MIB..4 * MIB - CALL).step_by(CALL as usize) {
+                assert_eq!(write(&busy, 0, offset..offset + CALL, CALL).await, 1, "at {offset}");
+                sleep(pause).await;
+            }
+        };
+        let syncs = async {
+            for _ in 0..2 {
+                sleep(10 * pause).await;
+                syncing.sync().await.unwrap();
+            }
+        };
+        futures::join!(stream, syncs);
+
+        // A stream that is idle during a sync is stored and ended.
+        syncing.sync().await.unwrap();
+        site.world.node("holder").kill();
+        let reader = other.open_for(busy.id(), Access::READ).await.unwrap();
+        let expected = [pattern(0, 0..4 * MIB - CALL), vec![0; (4 * MIB + CALL) as usize]].concat();
+        assert_same(&reader.read(0, 8 * MIB as usize).await.unwrap(), &expected);
     });
 }
 
