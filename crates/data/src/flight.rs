@@ -391,7 +391,10 @@ impl Sender {
             Tails::add(flight);
         }
         if has_stragglers && flight.is_windowed() {
-            flight.servers.host().detach(Flight::replace_overdue(Arc::downgrade(flight)));
+            // If the quorum itself was late, all the servers may be, and the stragglers get a little longer.
+            let State { began, patience, .. } = *flight.state.lock();
+            let due = (began + patience).max(returned + patience / 3);
+            flight.servers.host().detach(Flight::replace_overdue(Arc::downgrade(flight), due));
         }
     }
 }
@@ -585,8 +588,7 @@ impl Flight {
 
     /// Gives a flush's overdue fragments to free seats. After about 2 s the members count its holders themselves, and each
     /// fragment that is missing then is healed from k others.
-    async fn replace_overdue(tail: Weak<Self>) {
-        let Some(due) = tail.upgrade().and_then(|flight| flight.state.lock().overdue_at()) else { return };
+    async fn replace_overdue(tail: Weak<Self>, due: Instant) {
         sleep_until(due).await;
         let Some(flight) = tail.upgrade() else { return };
         flight.step(|state| {
