@@ -28,17 +28,10 @@ use crate::Servers;
 use crate::seating::{Fitness, Seating, cramping, median};
 use crate::servers::GroupConns;
 
-/// Temporary, for trials on separate machines.
-pub fn tunable(name: &str, usual: f64) -> f64 {
-    std::env::var(name).ok().and_then(|it| it.parse().ok()).unwrap_or(usual)
-}
-
 /// How long a fragment may be expected to take. It is several commits of a busy disk, so that a server always has the next at hand.
-static TARGET: std::sync::LazyLock<Duration> =
-    std::sync::LazyLock::new(|| Duration::from_secs_f64(tunable("STRIPELINE_TARGET_MS", 250.0) / 1e3));
+const TARGET: Duration = Duration::from_millis(250);
 /// A spare seat's time counts this many times, because its fragment costs the writer an encoding and each reader a decoding.
-static SPARE_PENALTY: std::sync::LazyLock<f64> =
-    std::sync::LazyLock::new(|| tunable("STRIPELINE_SPARE_PENALTY", 1.5));
+const SPARE_PENALTY: f64 = 1.5;
 /// With a thousand clients, even one fragment from each is a long queue. So if a fragment should take this many times the target, even
 /// an empty window has no room until that prediction has faded. A lower factor would idle a client whose own link is slow.
 const CROWDED_FACTOR: u32 = 4;
@@ -114,7 +107,7 @@ impl Servers {
         }
         let book = |seat| (seat, roster.peer(seat).window.book(stripe.sealed_len(seat), now));
         let usual = median(roomy.iter().map(|seat| of(seat).time)).unwrap_or_default();
-        let patience = PATIENCE_FACTOR * usual.max(*TARGET);
+        let patience = PATIENCE_FACTOR * usual.max(TARGET);
         Ok(Placement { seating, bookings: roomy.iter().map(book).collect(), patience })
     }
 }
@@ -141,10 +134,10 @@ fn choose(code: Code, prospects: &[Prospect]) -> Seating {
     let usual = median(prospects[..code.filled()].iter().map(|it| it.time)).unwrap_or_default();
     Seating::choose(code, |seat| {
         let Prospect { time, is_useless, cramping, .. } = prospects[seat.index()];
-        match cramping + if code.is_spare(seat) { time.mul_f64(*SPARE_PENALTY) } else { time } {
+        match cramping + if code.is_spare(seat) { time.mul_f64(SPARE_PENALTY) } else { time } {
             _ if is_useless => Fitness::Useless,
             // Among spare seats the quickest is taken, since readers have no preference.
-            time if time > usual.max(*TARGET) || code.is_spare(seat) => Fitness::Slow(time),
+            time if time > usual.max(TARGET) || code.is_spare(seat) => Fitness::Slow(time),
             _ => Fitness::Fit,
         }
     })

@@ -47,7 +47,6 @@ mod write;
 mod write_order;
 
 pub use changes::{Changes, Moment};
-pub use dispatch::tunable;
 pub use error::{Error, Result};
 pub use exposure::Exposure;
 pub use file::claim::{Claim, Purpose, Right};

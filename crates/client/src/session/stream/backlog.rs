@@ -6,18 +6,14 @@
 //! The distance is counted from the *furthest* record that has landed, so one late record stops nothing.
 
 use std::ops::Range;
-use std::sync::LazyLock;
 use std::time::Duration;
 
 use tokio::time::Instant;
 
-static BACKLOG_TIME: LazyLock<Duration> =
-    LazyLock::new(|| Duration::from_secs_f64(data::tunable("STRIPELINE_BACKLOG_MS", 1000.0) / 1e3));
+const BACKLOG_TIME: Duration = Duration::from_secs(1);
 /// Two records, so that one is filled while the other is sent. A stream begins with this.
-static BYTES_MIN: LazyLock<u64> =
-    LazyLock::new(|| (data::tunable("STRIPELINE_BACKLOG_MIN", 8.0) as u64) << 20);
-static BYTES_MAX: LazyLock<u64> =
-    LazyLock::new(|| (data::tunable("STRIPELINE_BACKLOG_MAX", 48.0) as u64) << 20);
+const BYTES_MIN: u64 = 8 << 20;
+const BYTES_MAX: u64 = 48 << 20;
 
 pub(super) struct Backlog {
     /// The end of the furthest record that has landed.
@@ -35,7 +31,7 @@ pub(super) struct Departure {
 
 impl Backlog {
     pub fn new(start: u64) -> Self {
-        Self { landed: start, limit: *BYTES_MIN }
+        Self { landed: start, limit: BYTES_MIN }
     }
 
     pub fn limit(&self) -> u64 {
@@ -57,6 +53,6 @@ impl Backlog {
         let ideal = ((self.landed - landed) as f64 * BACKLOG_TIME.div_duration_f64(at.elapsed())) as u64;
         let step = range.end - range.start;
         self.limit =
-            ideal.clamp(self.limit.saturating_sub(step), self.limit + step).clamp(*BYTES_MIN, *BYTES_MAX);
+            ideal.clamp(self.limit.saturating_sub(step), self.limit + step).clamp(BYTES_MIN, BYTES_MAX);
     }
 }
