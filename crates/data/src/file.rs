@@ -667,10 +667,9 @@ impl File {
         self.shared.habits.displacement.is_likely() && !self.has_small_records()
     }
 
-    /// See [`Holders::learn`]. The range is one chunk.
-    pub(crate) async fn learn_holders(&self, chunk: Range<u64>) -> Option<Holders> {
-        let piece = self.layout().pieces(chunk).next()?;
-        READER.scope(self.user, Holders::learn(self.servers(), self.id(), &piece)).await
+    /// See [`Holders::learn`].
+    pub(crate) async fn learn_holders(&self, chunks: &[Piece]) -> BTreeMap<u64, Holders> {
+        READER.scope(self.user, Holders::learn(self.servers(), self.id(), chunks)).await
     }
 
     /// Reads a range of one chunk for read-ahead. Returns false if a read of it might fail, or find the end of the file.

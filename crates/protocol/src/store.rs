@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::extents::{ListData, Listed};
 use crate::file_notes::KeepNotes;
 use crate::history::{KeepStamp, Stamp};
+use crate::holders::ListRecords;
 use crate::ids::TombstoneCursor;
 use crate::position::{Position, SignedPosition};
 use crate::quiesce::Quiesce;
@@ -76,6 +77,7 @@ crate::calls! {
         Reserve => Vacancy,
         Recall => bool,
         AskHolder => Option<u64>,
+        ListRecords => Vec<Option<Found>>,
     }
 }
 

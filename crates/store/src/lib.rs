@@ -29,6 +29,7 @@ mod narrow_room;
 mod position;
 mod qos;
 mod quiesced;
+mod record_lists;
 mod revoked;
 mod rpc;
 mod screening;

@@ -125,6 +125,7 @@ fn file_of_user_request(request: &Request) -> Option<FileId> {
     match (request, Need::of(request)) {
         (Request::WatchedLookup(call), _) => Some(call.lookup.file),
         (Request::WatchedMeasure(call), _) => Some(call.measure.file),
+        (Request::ListRecords(call), _) => Some(call.file),
         (Request::Reserve(call), _) => Some(call.header.file),
         (Request::ListData(call), _) => call.items.first().map(|(_, file, _)| *file),
         (_, Need::Any(file) | Need::Right(file, _)) => Some(file),
@@ -151,6 +152,11 @@ fn within_limits(request: Request) -> Answer<Request> {
         _ => 0,
     };
     if items <= MAX_ITEMS { Ok(request) } else { Err(Refusal::Invalid("too many items".into())) }
+}
+
+pub(crate) fn check_range(chunk: u64, range: &std::ops::Range<u32>) -> Answer<()> {
+    let is_possible = !range.is_empty() && range.end <= MAX_CHUNK && chunk <= MAX_FILE_SIZE;
+    if is_possible { Ok(()) } else { Err(Refusal::Invalid("no chunk has that range".into())) }
 }
 
 pub(crate) fn reply<T: Serialize>(answer: Answer<T>) -> Message {
@@ -340,6 +346,9 @@ impl Server {
                 ready(reply(counted.map(|seen| seen.value))).boxed()
             }
             Request::ListData(call) => async move { reply(Ok(self.list_data(&share, call).await)) }.boxed(),
+            Request::ListRecords(call) => {
+                async move { reply(self.list_records(&caller, &share, call).await) }.boxed()
+            }
             Request::Screen(call) => async move { reply(self.screen(call).await) }.boxed(),
             Request::ListChunks(call) => ready(reply(self.list_chunks(call))).boxed(),
             Request::Discard(call) => async move { reply(self.discard(call).await) }.boxed(),
@@ -386,9 +395,7 @@ impl Server {
         watch: Option<Wanted>,
         known: &[RecordColumns],
     ) -> Answer<(Found, Vec<Bytes>)> {
-        if lookup.range.is_empty() || lookup.range.end > MAX_CHUNK || lookup.chunk > MAX_FILE_SIZE {
-            return Err(Refusal::Invalid("no chunk has that range".into()));
-        }
+        check_range(lookup.chunk, &lookup.range)?;
         let began = Instant::now();
         if lookup.floor.is_none() {
             share.note_active();

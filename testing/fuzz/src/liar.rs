@@ -112,6 +112,7 @@ fn as_store(tape: &mut Tape, request: store::Request) -> Option<Message> {
         Write(call) => answer(tape, &call),
         Measure(call) => answer(tape, &call),
         ListData(call) => answer(tape, &call),
+        ListRecords(call) => answer(tape, &call),
         Survey(call) => answer(tape, &call),
         Announce(call) => answer(tape, &call),
         Deliver(call) => answer(tape, &call),

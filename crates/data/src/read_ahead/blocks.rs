@@ -176,15 +176,17 @@ impl Blocks {
             true => None,
             false => Some(self.timekeeper_of(servers, file.layout().piece_at(start).group)?),
         };
-        let scout = self.scouts.of(file.layout().chunk_at(start).start);
+        let chunk = file.layout().chunk_at(start).start;
+        let scout = self.scouts.of(chunk);
         let expires = servers.host().uptime() + READER_TERM;
         let (file, keeper) = (file.without_descriptor().watched(watch.clone()), timekeeper.clone());
         let fetch = Box::pin(async move {
             let began =
                 if let Some(keeper) = &keeper { Some(Box::pin(keeper.lately()).await?) } else { None };
             let reading = async {
-                let holders = OptionFuture::from(scout).await.flatten();
-                file.read_block(start..range.end, holders.as_deref(), &mut buffer).await
+                let learnt = OptionFuture::from(scout).await;
+                file.read_block(start..range.end, learnt.as_ref().and_then(|it| it.get(&chunk)), &mut buffer)
+                    .await
             };
             let is_whole = timeout(FETCH_TIME_MAX, reading).await;
             let log = |error: &Error| tracing::debug!(%error, file = %file.id(), "cannot read ahead");

@@ -350,7 +350,9 @@ impl Reader {
             });
             if !is_strided && length >= DETOUR_BYTES as u64 && file.has_displaced_records() {
                 let soon = end.saturating_add(length).min(size - 1);
-                [start, end.min(soon), soon].into_iter().for_each(|it| state.blocks.scouts.send_to(file, it));
+                for from in [start, end.min(soon), soon] {
+                    state.blocks.scouts.send_to(file, from..from.saturating_add(sizes.likely).min(size));
+                }
             }
             state.blocks.fetch(file, watch, window, range.clone(), is_band)?;
             run.fetched_to = range.end;

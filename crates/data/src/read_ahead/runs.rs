@@ -27,6 +27,9 @@ const BLOCK_TIME: Duration = Duration::from_millis(600);
 const LOOKUP_COST: u64 = 1 << 20;
 /// The same for small records, whose bytes are dearer because each record takes its own disk reads.
 const LOOKUP_COST_FOR_SMALL_RECORDS: u64 = 32 << 10;
+/// A run may well go on for this many times its length. What it will not reach in this time is too early to ask about.
+const LIKELY_FACTOR: u64 = 4;
+const LIKELY_TIME: Duration = Duration::from_secs(5);
 /// A run gets a window with this call at the earliest. Two adjacent reads are often a header and its body.
 const CALLS_MIN: u32 = 3;
 /// The most calls that are fetched ahead of a run that leaves gaps.
@@ -63,6 +66,8 @@ pub(super) struct Sizes {
     pub ahead: u64,
     /// At a time.
     pub block: u64,
+    /// How much further it may well go soon. That is worth asking about, but not fetching.
+    pub likely: u64,
 }
 
 impl Runs {
@@ -142,13 +147,18 @@ impl Run {
         let by_pace = consumed_in(AHEAD_TIME);
         if self.gap > 0 {
             let block = self.call();
-            return Sizes { ahead: (STRIDES_AHEAD_MAX * block).min(self.bytes).min(by_pace), block };
+            return Sizes {
+                ahead: (STRIDES_AHEAD_MAX * block).min(self.bytes).min(by_pace),
+                block,
+                likely: 0,
+            };
         }
         let divisor = if self.first == 0 { AHEAD_DIVISOR_FROM_START } else { AHEAD_DIVISOR };
         let ahead = (self.bytes / divisor).clamp((self.bytes / 2).min(AHEAD_QUICKLY), AHEAD_MAX).min(by_pace);
         let lookup_cost = if has_small_records { LOOKUP_COST_FOR_SMALL_RECORDS } else { LOOKUP_COST };
         let cheapest =
             self.bytes.saturating_mul(2 * lookup_cost).isqrt().min(self.bytes).min(consumed_in(BLOCK_TIME));
-        Sizes { ahead, block: cheapest.max(ahead / 4).min(BLOCK_MAX) }
+        let likely = self.bytes.saturating_mul(LIKELY_FACTOR).min(consumed_in(LIKELY_TIME));
+        Sizes { ahead, block: cheapest.max(ahead / 4).min(BLOCK_MAX), likely }
     }
 }

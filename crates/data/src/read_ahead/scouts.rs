@@ -8,15 +8,20 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::Shared;
 use host::{Task, expendable};
+use layout::Piece;
+use protocol::holders::MAX_LISTED_CHUNKS;
 
 use crate::File;
 use crate::holders::Holders;
 
 /// Holders are forgotten after this long, so that a reader does not go on avoiding a member that was late once.
-const KEPT_FOR: Duration = Duration::from_secs(4);
+const KEPT_FOR: Duration = Duration::from_secs(8);
 
-/// Gives one chunk's holders, or `None` if they could not be learnt.
-pub(super) type Scout = Shared<Task<Option<Arc<Holders>>>>;
+/// One scout covers at most this many bytes.
+const SPAN_MAX: u64 = 128 << 20;
+
+/// Gives the holders of some consecutive chunks, by file offset. A chunk is left out if they could not be learnt.
+pub(super) type Scout = Shared<Task<Arc<BTreeMap<u64, Holders>>>>;
 
 /// By the file offset of their chunk.
 #[derive(Default)]
@@ -30,16 +35,25 @@ struct Entry {
 }
 
 impl Scouts {
-    /// Starts to learn the holders of the chunk with this byte, unless that has been done or its group has no spare seats.
-    pub(super) fn send_to(&mut self, file: &File, offset: u64) {
-        let chunk = file.layout().chunk_at(offset);
-        if self.0.contains_key(&chunk.start) || file.layout().code_at(chunk.start).spares() == 0 {
+    /// Starts to learn the holders of the chunks in `likely`, unless that has been done for the first or its group has no spare seats.
+    pub(super) fn send_to(&mut self, file: &File, likely: Range<u64>) {
+        let layout = file.layout();
+        let last = layout.chunk_at(likely.end.clamp(likely.start + 1, likely.start + SPAN_MAX) - 1);
+        let is_new =
+            |it: &Piece| !self.0.contains_key(&it.chunk.start) && layout.code_at(it.chunk.start).spares() > 0;
+        let chunks = layout.pieces(layout.chunk_at(likely.start).start..last.end);
+        let chunks = Vec::from_iter(chunks.take_while(is_new).take(MAX_LISTED_CHUNKS));
+        if chunks.is_empty() {
             return;
         }
-        let (host, file, whole) = (file.servers().host(), file.without_descriptor(), chunk.clone());
-        let learning = Box::pin(async move { file.learn_holders(whole).await.map(Arc::new) });
-        let scout = host.spawn(expendable::run(learning).map(Option::flatten)).shared();
-        self.0.insert(chunk.start, Entry { chunk_end: chunk.end, expires: host.uptime() + KEPT_FOR, scout });
+        let ranges = Vec::from_iter(chunks.iter().map(Piece::in_file));
+        let (host, file) = (file.servers().host(), file.without_descriptor());
+        let learning = Box::pin(async move { Arc::new(file.learn_holders(&chunks).await) });
+        let scout = host.spawn(expendable::run(learning).map(Option::unwrap_or_default)).shared();
+        let expires = host.uptime() + KEPT_FOR;
+        for Range { start, end } in ranges {
+            self.0.insert(start, Entry { chunk_end: end, expires, scout: scout.clone() });
+        }
     }
 
     /// The scout of the chunk at this file offset, if one has been sent.

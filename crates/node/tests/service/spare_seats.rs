@@ -224,9 +224,9 @@ fn read_ahead_learns_the_holders_and_then_asks_each_sender_once_for_a_chunk() {
         };
         // A run's first two calls are not read ahead, and have to guess.
         let ((guessing, _), (all, fetched)) = (read_chunks(0..2).await, read_chunks(0..8).await);
-        // Fifteen members tell of a chunk, and eight send it. Up to three more make a read quorum of the core.
+        // Fifteen members each tell of all six chunks at once, and eight send a chunk. Up to three more make a read quorum.
         let knowing = all - guessing;
-        assert!(knowing <= 6 * (15 + 8 + 3), "{knowing} requests for six chunks, and {guessing} for two");
+        assert!(knowing <= 15 + 6 * (8 + 3), "{knowing} requests for six chunks, and {guessing} for two");
         assert!(fetched <= bytes.len() * 101 / 100, "{fetched} bytes were fetched");
     });
 }
