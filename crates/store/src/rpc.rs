@@ -71,6 +71,10 @@ impl Endpoint for Server {
                 .serially_soon(move || server.shares.of_guest(user).start_in_turn(&server.host, arrived));
         }
         match self.open(&message.head) {
+            // Each read call of a virtual machine waits for this, so it does not queue for the state lock.
+            Ok(Envelope { mount, body: Request::ReadClock(_), .. }) => {
+                responder.send(reply(self.check_mount(mount).map(|()| self.clock())))
+            }
             Ok(envelope) => {
                 let bulk = self.check_on_arrival(&envelope.body, message.into_bulk());
                 let server = self.clone();
@@ -176,6 +180,11 @@ impl Server {
         let envelope: Envelope<T> =
             wire::decode(head).map_err(|error| Refusal::Invalid(error.to_string()))?;
         if envelope.to == self.config.server { Ok(envelope) } else { Err(Refusal::Stranger) }
+    }
+
+    fn clock(&self) -> Clock {
+        let micros = self.host.uptime().as_micros() as u64;
+        Clock { boot: self.boot, micros, wall: Timestamp(self.host.wall_nanos()) }
     }
 
     /// For a request of so many `bytes` from a mount or a daemon.
@@ -293,11 +302,7 @@ impl Server {
                 ready(reply(Ok(()))).boxed()
             }
             Request::Echo(call) => ready(reply(Ok(call.0))).boxed(),
-            Request::ReadClock(_) => {
-                let micros = self.host.uptime().as_micros() as u64;
-                ready(reply(Ok(Clock { boot: self.boot, micros, wall: Timestamp(self.host.wall_nanos()) })))
-                    .boxed()
-            }
+            Request::ReadClock(_) => ready(reply(Ok(self.clock()))).boxed(),
             Request::Fetch(call) => {
                 async move { reply_with_bulk(self.fetch(&caller, &share, call).await) }.boxed()
             }

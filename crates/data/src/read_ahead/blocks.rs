@@ -17,7 +17,7 @@ use tokio::time::timeout;
 
 use super::memory::Charge;
 use super::scouts::Scouts;
-use super::timekeeper::{Reading, Timekeeper, is_within_term};
+use super::timekeeper::{Reading, Timekeeper};
 use crate::{Error, File, Servers, Watch};
 
 /// A fetch is given up after this long, when its lease is long over. A read that waits for it then starts afresh, so
@@ -168,13 +168,16 @@ impl Blocks {
         window: &Charge,
         range: Range<u64>,
         is_band: bool,
+        has_large_calls: bool,
     ) -> Option<()> {
         let (servers, start, length) = (file.servers(), range.start, (range.end - range.start) as usize);
         let charge = window.try_add(length)?;
         let mut buffer = charge.buffer();
         let timekeeper = match servers.options().trusts_clocks {
             true => None,
-            false => Some(self.timekeeper_of(servers, file.layout().piece_at(start).group)?),
+            false => {
+                Some(self.timekeeper_of(servers, file.layout().piece_at(start).group, has_large_calls)?)
+            }
         };
         let chunk = file.layout().chunk_at(start).start;
         let scout = self.scouts.of(chunk);
@@ -214,10 +217,17 @@ impl Blocks {
         self.parts.range(..=offset).next_back().map(|(_, part)| part).filter(|part| part.range.end > offset)
     }
 
-    fn timekeeper_of(&mut self, servers: &Servers, group: GroupId) -> Option<Arc<Timekeeper>> {
+    fn timekeeper_of(
+        &mut self,
+        servers: &Servers,
+        group: GroupId,
+        has_large_calls: bool,
+    ) -> Option<Arc<Timekeeper>> {
         match self.timekeepers.entry(group) {
             Entry::Occupied(known) => Some(known.get().clone()),
-            Entry::Vacant(new) => Some(new.insert(Arc::new(Timekeeper::choose(servers, group)?)).clone()),
+            Entry::Vacant(new) => {
+                Some(new.insert(Arc::new(Timekeeper::choose(servers, group, has_large_calls)?)).clone())
+            }
         }
     }
 }
@@ -288,15 +298,15 @@ async fn await_bytes(parts: &[Part], read: &Range<u64>) -> Result<Vec<Bytes>, Mi
         join_all(asked.into_iter().map(|(group, it)| it.now(fetches()).map(move |now| Some((group, now?)))));
     let (now, fetched) = join(now, fetches()).await;
     let now = now.into_iter().collect::<Option<BTreeMap<_, _>>>().ok_or(Miss::Untimed)?;
-    let share = |(part, fetched): (&Part, Option<Fetched>)| {
+    let mut shares = Vec::with_capacity(parts.len());
+    for (part, fetched) in parts.iter().zip(fetched) {
         let fetched = fetched.ok_or(Miss::Unfetched)?;
-        part.block
-            .timekeeper
-            .iter()
-            .zip(&fetched.began)
-            .all(|(it, began)| is_within_term(began, &now[&it.group()]))
-            .then(|| part.share_of(read, &fetched))
-            .ok_or(Miss::Untimed)
-    };
-    parts.iter().zip(fetched).map(share).collect()
+        if let Some((keeper, began)) = part.block.timekeeper.as_ref().zip(fetched.began.as_ref())
+            && !keeper.confirms(began, &now[&keeper.group()]).await
+        {
+            return Err(Miss::Untimed);
+        }
+        shares.push(part.share_of(read, &fetched));
+    }
+    Ok(shares)
 }

@@ -354,7 +354,7 @@ impl Reader {
                     state.blocks.scouts.send_to(file, from..from.saturating_add(sizes.likely).min(size));
                 }
             }
-            state.blocks.fetch(file, watch, window, range.clone(), is_band)?;
+            state.blocks.fetch(file, watch, window, range.clone(), is_band, call >= FETCH_STEP)?;
             run.fetched_to = range.end;
         }
     }

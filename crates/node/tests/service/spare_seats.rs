@@ -274,6 +274,55 @@ fn holders_that_have_changed_since_they_were_learnt_give_no_wrong_byte() {
     });
 }
 
+/// The reader does not trust its clocks, so each call asks members of the core for the time. All but two of those are near.
+#[test]
+fn a_large_call_that_was_read_ahead_does_not_wait_for_the_slowest_clocks() {
+    let delay = std::time::Duration::from_millis(20);
+    scenario(async |site| {
+        let scene = Scene::set(site).await;
+        scene.write(RECORD, 16).await;
+        for nth in 0..4 {
+            let far = [nth, nth + 3].map(|seat| site.world.node(&scene.names(&[seat])));
+            far.iter().for_each(|node| node.set_link_delay(delay));
+            let file = site.client(&format!("reader{nth}")).await.open_path("file").await.unwrap();
+            let mut quick_calls = 0;
+            for (call, bytes) in contents(RECORD * 16).chunks(RECORD).enumerate() {
+                let began = Instant::now();
+                assert!(file.read((call * RECORD) as u64, RECORD).await.unwrap() == bytes);
+                quick_calls += usize::from(began.elapsed() < delay);
+            }
+            assert!(quick_calls >= 8, "{quick_calls} of 16 calls did not wait for the far servers");
+            far.iter().for_each(|node| node.set_link_delay(seconds(0)));
+        }
+    });
+}
+
+/// The two servers' clocks show no more time than the reader's, and theirs are the first answers.
+#[test]
+fn a_reader_of_large_calls_that_was_frozen_together_with_servers_sees_a_write() {
+    scenario(async |site| {
+        let scene = Scene::set(site).await;
+        scene.write(RECORD, 16).await;
+        let writer = scene.client.open_path("file").await.unwrap();
+        let file = site.client("reader").await.open_path("file").await.unwrap();
+        for seat in (0..7).filter(|seat| !scene.mortal[..2].contains(seat)) {
+            site.world.node(&scene.names(&[seat])).set_link_delay(std::time::Duration::from_millis(5));
+        }
+        for call in 0..6 {
+            file.read((call * RECORD) as u64, RECORD).await.unwrap();
+        }
+        sleep(std::time::Duration::from_millis(100)).await;
+        let [first, second] = [0, 1].map(|nth| site.world.node(&scene.names(&[scene.mortal[nth]])));
+        let (new, next) = (vec![7; RECORD], 6 * RECORD as u64);
+        site.world
+            .node("reader")
+            .freeze(first.freeze(second.freeze(writer.write_all(next, &new))))
+            .await
+            .unwrap();
+        assert!(file.read(next, RECORD).await.unwrap() == new);
+    });
+}
+
 /// The first record has enough holders without the silent server, and so returns before anything shows that it is gone.
 #[test]
 fn a_spare_seat_takes_the_fragment_that_trails_to_a_silent_server() {
