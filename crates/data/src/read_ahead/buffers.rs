@@ -17,8 +17,7 @@ pub(super) const BLOCK_MAX: u64 = 8 << 20;
 const HUGE_PAGE: usize = 2 << 20;
 /// The most buffers that are kept while unused, beside one for every two that are in use.
 const SPARES_MAX: usize = 4;
-/// A block is charged only its length. So the maps in use may together hold at most this much more than their blocks need,
-/// and a huge page for each.
+/// A block is charged only its length. So the maps in use may together hold at most this much more than their blocks need.
 const SLACK_MAX: usize = 8 << 20;
 
 #[derive(Default)]
@@ -65,9 +64,8 @@ impl Buffers {
     }
 
     fn take_spare(&self, capacity: usize) -> Option<Map> {
-        let Pool { spares, in_use, slack } = &mut *self.0.lock();
-        let slack_max = SLACK_MAX + *in_use * HUGE_PAGE;
-        let fits = |map: &Map| capacity <= map.bytes.len() && *slack + map.resident <= capacity + slack_max;
+        let Pool { spares, slack, .. } = &mut *self.0.lock();
+        let fits = |map: &Map| capacity <= map.bytes.len() && *slack + map.resident <= capacity + SLACK_MAX;
         let usable = spares.iter().enumerate().filter(|(_, map)| fits(map));
         let new_memory = |map: &Map| capacity.saturating_sub(map.resident);
         let (nth, _) = usable.rev().min_by_key(|(_, map)| (new_memory(map), map.resident))?;
@@ -141,6 +139,8 @@ mod tests {
         let mut many = Vec::from_iter((0..2 * SPARES_MAX).map(|_| pool.take(length)));
         many.iter_mut().for_each(|buffer| buffer.as_mut()[0] = 1);
         drop(many);
+        assert_eq!(pool.0.lock().spares.len(), SPARES_MAX + 1);
+        drop((reused, fresh));
         assert_eq!(pool.0.lock().spares.len(), SPARES_MAX);
     }
 
@@ -159,7 +159,7 @@ mod tests {
         assert_eq!([2, 8, 3].map(|mib| is_reused(&mut pool.take(mib << 20))), [false, true, true]);
         let reused_of_three = |mib: usize| [(); 3].map(|()| pool.take(mib << 20)).each_mut().map(is_reused);
         assert_eq!(reused_of_three(8), [true, false, false]);
-        assert_eq!(reused_of_three(2), [true, false, false]);
+        assert_eq!(reused_of_three(4), [true, true, false]);
         assert_eq!(pool.0.lock().slack, 0);
     }
 }
