@@ -107,7 +107,7 @@ Like builds then ran at once on the same cores (`bench/ceiling/mount.py --togeth
 | With lanes, over `651906b3` | 1.08; 1.00; 1.08; 1.06; 1.02 |
 
 **Wrong guess: that the state lock was the cause.** The profiles of the run with 1.02 differ in many small things: the lock and the boxes 0.6%, the stages' histograms 0.4%, combining checksums 0.3%, and reading the process's CPU clock 0.3%.
-An idle server no longer reads that clock. And to win back the rest, a scan of the tables no longer allocates a cursor for a layer that has nothing in its span.
+An idle server no longer reads that clock. Two other changes win time back for such calls: a scan of an empty span of the tables allocates nothing, and [the watchdog is no longer woken](watchdog.md#measured) by each request.
 
 ## What stands in the way
 

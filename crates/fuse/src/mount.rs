@@ -28,6 +28,7 @@ use crate::caller::lock_holders::kill_lock_holder;
 use crate::confinement::{self, Subdirectory};
 use crate::dispatch::tasks::Dispatcher;
 use crate::kernel::block_device::{self, LoopDevice};
+use crate::kernel::ledger::LEDGER;
 use crate::kernel::notices::Notices;
 use crate::kernel::pages::fanotify;
 use crate::kernel::root::{Place, Superblock};
@@ -142,6 +143,7 @@ pub fn mount(
         if let Err(error) = session.run() {
             tracing::error!("the connection to the kernel failed: {error}");
         }
+        LEDGER.note_end_of_serving();
         drop(alive);
     };
     std::thread::Builder::new().name("fuse".into()).spawn(serve).map_err(failed)?;

@@ -68,6 +68,8 @@ pub(crate) struct Shared {
     pub(crate) rises: AtomicU64,
     /// When a guest last put a question to the daemon, in nanoseconds of [`uptime`], or 0 if none has.
     last_guest: AtomicU64,
+    /// Not 0 once the daemon has stopped serving the kernel, as after an unmount. It then ends its lease by itself.
+    has_stopped_serving: AtomicU64,
     rows_used: AtomicU64,
     /// A [`Use`], or 0 if the row is free, and a number.
     rows: [[AtomicU64; 2]; ROWS],
@@ -118,6 +120,10 @@ impl Ledger {
         self.shared.last_guest.fetch_max(uptime().as_nanos() as u64, SeqCst);
     }
 
+    pub(crate) fn note_end_of_serving(&self) {
+        self.shared.has_stopped_serving.store(1, SeqCst);
+    }
+
     /// Stores bytes for [`read_appendix`], behind the part that is mapped.
     pub(crate) fn write_appendix(&self, bytes: &[u8]) -> io::Result<()> {
         File::from(self.share()?).write_all_at(bytes, size_of::<Shared>() as u64)
@@ -165,6 +171,10 @@ impl Shared {
     pub(crate) fn has_had_guest_within(&self, time: Duration) -> bool {
         let last = Duration::from_nanos(self.last_guest.load(SeqCst));
         !last.is_zero() && uptime() < last + time
+    }
+
+    pub(crate) fn has_stopped_serving(&self) -> bool {
+        self.has_stopped_serving.load(SeqCst) != 0
     }
 
     pub(crate) fn listed(&self, why: Use) -> BTreeSet<u64> {

@@ -61,14 +61,16 @@ pub fn run_watchdog() -> io::Result<()> {
             evictor.send(ledger.listed(Use::Leased)).map_err(io::Error::other)?;
             handled = deadline;
         }
-        // With no event asked for, only the end of either is reported.
-        let mut ends =
-            [connection.as_fd(), daemon.as_fd()].map(|it| PollFd::from_borrowed_fd(it, PollFlags::empty()));
-        if poll(&mut ends, left.min(LONGEST_SLEEP).try_into().ok().as_ref()).is_ok_and(|ended| ended > 0) {
-            let [_, daemon] = &ends;
+        // With no event asked for, only the pipe's end is reported. The connection is looked at and not waited on, because the
+        // kernel wakes whoever waits on it for every request.
+        let (mut pipe, pause) = ([PollFd::new(&daemon, PollFlags::empty())], left.min(LONGEST_SLEEP));
+        let has_daemon_ended = poll(&mut pipe, pause.try_into().ok().as_ref()).is_ok_and(|ended| ended > 0);
+        let is_unmounted = !is_connected(&connection);
+        if has_daemon_ended || is_unmounted {
             wind_up(&connection, ledger)?;
-            // After an unmount the daemon lives on, and ends its lease by itself.
-            return if daemon.revents().is_empty() { Ok(()) } else { early_lapse::request(ledger) };
+            // After an unmount the daemon ends its lease by itself, and may have exited since the last look.
+            let is_orderly = is_unmounted && (!has_daemon_ended || ledger.has_stopped_serving());
+            return if is_orderly { Ok(()) } else { early_lapse::request(ledger) };
         }
     }
 }

@@ -111,6 +111,22 @@ fn a_watchdog_outlasts_signals_is_replaced_if_killed_and_ends_with_its_mount() {
 }
 
 #[test]
+fn a_watchdog_is_not_woken_by_the_mounts_requests() {
+    let cluster = launch(&[]);
+    let (file, watchdog) = (open(&on_both(&cluster, "file")[1]), watchdog_after(&cluster, None));
+    let sleeps = || {
+        let status = fs::read_to_string(format!("/proc/{}/status", watchdog.as_raw_pid())).unwrap();
+        let count = status.lines().find_map(|line| line.strip_prefix("voluntary_ctxt_switches:"));
+        count.unwrap().trim().parse::<u128>().unwrap()
+    };
+    let (began, before) = (std::time::Instant::now(), sleeps());
+    (0..500).for_each(|nth| file.write_all_at(b"a", nth).unwrap());
+    // It looks at the ledger ten times a second in any case.
+    let (woken, by_the_clock) = (sleeps() - before, began.elapsed().as_millis() / 100);
+    assert!(woken < 2 * by_the_clock + 100, "it was woken {woken} times in {:?}", began.elapsed());
+}
+
+#[test]
 fn an_append_to_a_killed_mount_fails_as_any_other_call_does() {
     let cluster = launch(&[]);
     let mut log = File::options().create(true).append(true).open(&on_both(&cluster, "log")[1]).unwrap();
