@@ -7,10 +7,11 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures::FutureExt;
+use futures::future::join_all;
 use protocol::meta::RequestId;
 use protocol::wire;
 use simhost::{Latency, Spoil, Stop, World};
-use stripeline_consensus::{NotLeader, Witnesses};
+use stripeline_consensus::{Leadership, NotLeader, Witnesses, recovery};
 use tokio::time::{Instant, sleep, timeout};
 
 use cluster::{append, list, scenario};
@@ -35,6 +36,29 @@ fn a_lost_leader_is_replaced_within_three_seconds_and_a_retry_gets_its_first_ans
         assert_eq!(cluster.append(4).await, 4);
         assert!(lost.elapsed() < seconds(3), "{:?}", lost.elapsed());
         assert_eq!(cluster.list().await, numbers(10));
+    });
+}
+
+#[test]
+fn a_crowd_shares_entries_and_each_command_takes_effect_once_though_the_leader_is_lost() {
+    const CROWD: u64 = 400;
+    scenario(6, async |cluster| {
+        let applied = |tenure: &Leadership| tenure.peek(recovery::position).unwrap().unwrap().applied.1;
+        let (_, tenure) = cluster.leader().await;
+        let before = applied(&tenure);
+        join_all((0..CROWD).map(|number| cluster.append(number))).await;
+        assert!(applied(&tenure) - before < CROWD / 4, "{} entries", applied(&tenure) - before);
+
+        // The leader goes as soon as it has answered one of these, with the rest at every stage.
+        let append = async |number| {
+            let position = cluster.append(number).await;
+            cluster.machines[0].power_off();
+            position
+        };
+        let positions = join_all((CROWD..2 * CROWD).map(append)).await;
+        let list = cluster.list().await;
+        assert_eq!(list.len() as u64, 2 * CROWD);
+        assert!(positions.iter().map(|&position| list[position as usize]).eq(CROWD..2 * CROWD));
     });
 }
 

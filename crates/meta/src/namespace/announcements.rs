@@ -3,7 +3,7 @@
 //! When 1,024 nodes open one file, each of them may wait for all the others. So a wait for many clients takes the lock a few times in
 //! all, and has one timer and one waker. With one of each for every client, those opens cost the leader seconds.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
@@ -127,15 +127,9 @@ impl Awaited<'_> {
         self.goals.len()
     }
 
-    /// Those that have not been heard yet.
-    pub fn leases(&mut self) -> Vec<LeaseId> {
-        self.retain(|_, listener, goal| !listener.has_met(goal));
-        self.goals.iter().map(|&(lease, _)| lease).collect()
-    }
-
     /// Asks those that have not been heard yet for a renewal.
     pub fn call(&mut self) {
-        self.retain(|_, listener, goal| {
+        self.retain(|listener, goal| {
             let is_silent = !listener.has_met(goal);
             if is_silent && !std::mem::replace(&mut listener.is_called, true) {
                 listener.changed.notify_waiters();
@@ -144,32 +138,38 @@ impl Awaited<'_> {
         });
     }
 
-    /// Stops waiting for these.
-    pub fn excuse(&mut self, leases: &BTreeSet<LeaseId>) {
-        self.retain(|lease, _, _| !leases.contains(&lease));
+    /// The last client that has not been heard. Clients are called in order, so the others have mostly answered before it does.
+    pub fn next_silent(&mut self) -> Option<LeaseId> {
+        self.skip_heard(&mut self.announcements.listeners.lock())
     }
 
-    /// Waits for the last client first. Clients are called in order, so the others have mostly answered by then.
+    /// Stops waiting for the client that [`Self::next_silent`] gave.
+    pub fn excuse_next(&mut self) {
+        self.goals.pop().inspect(|&(lease, _)| release(&mut self.announcements.listeners.lock(), lease));
+    }
+
     pub async fn all_heard(&mut self) {
         loop {
             let changed = {
                 let listeners = &mut *self.announcements.listeners.lock();
-                while let Some((lease, _)) =
-                    self.goals.pop_if(|(lease, goal)| listeners[lease].has_met(*goal))
-                {
-                    release(listeners, lease);
-                }
-                let Some((lease, _)) = self.goals.last() else { return };
-                listeners[lease].changed.clone().notified_owned()
+                let Some(lease) = self.skip_heard(listeners) else { return };
+                listeners[&lease].changed.clone().notified_owned()
             };
             changed.await;
         }
     }
 
-    fn retain(&mut self, keep: impl Fn(LeaseId, &mut Listener, Goal) -> bool) {
+    fn skip_heard(&mut self, listeners: &mut BTreeMap<LeaseId, Listener>) -> Option<LeaseId> {
+        while let Some((lease, _)) = self.goals.pop_if(|(lease, goal)| listeners[lease].has_met(*goal)) {
+            release(listeners, lease);
+        }
+        self.goals.last().map(|&(lease, _)| lease)
+    }
+
+    fn retain(&mut self, keep: impl Fn(&mut Listener, Goal) -> bool) {
         let listeners = &mut *self.announcements.listeners.lock();
         self.goals.retain(|&(lease, goal)| {
-            let is_kept = keep(lease, listeners.get_mut(&lease).expect("it has a user"), goal);
+            let is_kept = keep(listeners.get_mut(&lease).expect("it has a user"), goal);
             if !is_kept {
                 release(listeners, lease);
             }
@@ -181,7 +181,7 @@ impl Awaited<'_> {
 impl Drop for Awaited<'_> {
     fn drop(&mut self) {
         if !self.goals.is_empty() {
-            self.retain(|_, _, _| false);
+            self.retain(|_, _| false);
         }
     }
 }
@@ -209,13 +209,14 @@ mod tests {
         let mut roll = announcements.await_renewals(leases);
         let later = announcements.listen(leases[0], START);
         roll.call();
-        assert_eq!(roll.leases(), leases[1..]);
+        assert_eq!(roll.len(), 2);
         assert_eq!(earlier.map(|renewal| renewal.now_or_never().is_some()), [false, true, true]);
         assert!(later.now_or_never().is_none());
 
         drop(announcements.listen(leases[2], START));
         assert!(roll.all_heard().now_or_never().is_none());
-        roll.excuse(&BTreeSet::from([leases[1]]));
+        assert_eq!(roll.next_silent(), Some(leases[1]));
+        roll.excuse_next();
         assert!(roll.all_heard().now_or_never().is_some());
         assert!(announcements.listeners.lock().is_empty());
     }

@@ -86,13 +86,12 @@ impl Fencing<'_> {
     /// Waits until each of these clients has been heard, or no longer writes the file.
     async fn await_writers(&self, file: FileId, mut silent: Awaited<'_>) -> Result<(), NotLeader> {
         while timeout(WRITER_POLL, silent.all_heard()).await.is_err() {
-            let mut ended = BTreeSet::new();
-            for lease in silent.leases() {
-                if !self.leader.peek(|tables| writers::is_written_under(tables, file, lease))? {
-                    ended.insert(lease);
-                }
+            // One live writer is reason enough to go on waiting. A look at all would cost most when the leader is behind.
+            while let Some(lease) = silent.next_silent()
+                && !self.leader.peek(|tables| writers::is_written_under(tables, file, lease))?
+            {
+                silent.excuse_next();
             }
-            silent.excuse(&ended);
         }
         Ok(())
     }
