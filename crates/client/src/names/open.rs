@@ -190,32 +190,38 @@ impl Client {
             self.ask(Create { place: Place::new(parent, name), permissions, options, hold, intent })
         };
         let mut vanished = None;
-        let committed = loop {
+        loop {
             let mut intent = self.intent(options.access);
             intent.buffered_mount |= is_buffered;
-            match self.with_hold(intent, create).await {
+            let committed = match self.with_hold(intent, create).await {
                 // The file exists, and must be emptied in the one way that orders a cut with its buffer and its locks.
                 Err(Error::Refused(Refusal::Unbarred(id) | Refusal::Buffered(id))) => {
                     match Box::pin(self.open_and_empty(id, options.access)).await {
                         // The name may lead to another file by now.
-                        Err(Error::Refused(Refusal::NotFound)) if vanished != Some(id) => vanished = Some(id),
+                        Err(Error::Refused(Refusal::NotFound)) if vanished.replace(id) != Some(id) => {
+                            continue;
+                        }
                         outcome => return outcome,
                     }
                 }
-                outcome => break outcome?,
+                outcome => outcome?,
+            };
+            let Opened { inode, existed, .. } = committed.reply.clone();
+            let handle = match self.adopt_or_open(committed, options.access).await {
+                // The lease has lapsed since the commit, and the file has been deleted. Its directory is not missing.
+                Err(Error::Refused(Refusal::NotFound)) => Err(Refusal::Lapsed)?,
+                adopted => adopted?,
+            };
+            if !existed {
+                self.session().note_takeover(handle.id());
             }
-        };
-        let Opened { inode, existed, .. } = committed.reply.clone();
-        let handle = match self.adopt_or_open(committed, options.access).await {
-            // The lease has lapsed since the commit, and the file has been deleted. Its directory is not missing.
-            Err(Error::Refused(Refusal::NotFound)) => Err(Refusal::Lapsed)?,
-            adopted => adopted?,
-        };
-        if !existed {
-            self.session().note_takeover(handle.id());
+            let attributes = match if existed { self.measured(inode).await } else { Ok(inode.attributes) } {
+                // Likewise, but the file was there before, so this call has changed nothing yet.
+                Err(Error::Stale) if vanished.replace(handle.id()) != Some(handle.id()) => continue,
+                measured => measured?,
+            };
+            return Ok(Created { handle, attributes, existed });
         }
-        let attributes = if existed { self.measured(inode).await? } else { inode.attributes };
-        Ok(Created { handle, attributes, existed })
     }
 
     /// The data path of a regular file, brought up to date with its inode. It is shared if the file is open.
