@@ -9,7 +9,6 @@ use fuser::{FileHandle, INodeNo, SetAttr, TimeOrNow};
 use protocol::guest::Right;
 
 use crate::caller::last_request::{Caller, Step};
-use crate::caller::syscall::Call;
 use crate::failure::{Failure, Result};
 use crate::kernel::leads::is_stat_for_size;
 use crate::kernel::open_files::OpenFile;
@@ -87,14 +86,10 @@ impl Volume {
         {
             return Ok(made);
         }
-        // Only the mode matters to a rank that joins its node's writers, and a measure would wait behind their writes.
-        let unused_size = || self.size_to_repeat(node).filter(|_| !self.files.is_guarded(node));
-        if unused_size().is_some()
-            && !caller.is_ours()
-            && Call::at_once(caller).flatten().is_some_and(|call| call.opens_only_to_overwrite())
-        {
+        // Only the mode matters to a rank that joins the file's writers, and a measure would wait behind their writes.
+        if self.may_describe_unmeasured(caller, node) {
             let attributes = Box::pin(self.reader_for(caller).describe(file_of(node))).await?;
-            if let Some(size) = unused_size() {
+            if let Some(size) = self.take_unmeasured_size(node) {
                 return Ok(Attributes { size, ..attributes });
             }
         }

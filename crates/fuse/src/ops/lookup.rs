@@ -2,7 +2,7 @@
 
 use std::time::Instant;
 
-use client::namespace::{Attributes, Inode, Kind, Permissions, Place, RenameMode, Serial};
+use client::namespace::{Attributes, Body, Contents, Inode, Kind, Permissions, Place, RenameMode, Serial};
 use fuser::{Errno, FileType, INodeNo, Mode, Owner, RenameFlags};
 
 use crate::caller::last_request::Caller;
@@ -49,7 +49,10 @@ impl Volume {
                 return Ok(self.found(attributes));
             }
             let (node, began) = (node_of(attributes.id), Instant::now());
-            let measured = match self.files.is_surely_far(node) {
+            let has_writers = matches!(inode.body, Body::File(Contents { closed: None, .. }));
+            let needs_no_size =
+                self.files.is_surely_far(node) || has_writers && self.may_find_unmeasured(caller, node).await;
+            let measured = match needs_no_size {
                 true => None,
                 false => {
                     self.patience.wait_for(&self.recent_users, caller, self.client.measured(inode)).await

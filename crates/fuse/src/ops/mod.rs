@@ -15,5 +15,6 @@ pub(crate) mod permissions;
 pub(crate) mod recalls;
 pub(crate) mod seeks;
 mod syncs;
+mod unmeasured;
 pub(crate) mod write_admission;
 pub(crate) mod xattrs;

@@ -2,10 +2,13 @@
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
+use std::io::{Seek, SeekFrom};
 use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt};
-use std::path::Path;
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::mpsc;
 use std::thread;
+use std::time::Duration;
 
 use harness::{Cluster, Node, wait_until};
 use protocol::meta::Counters;
@@ -85,17 +88,67 @@ async fn as_root_a_rank_that_opens_a_shared_file_after_its_neighbour_needs_no_lo
     }
 }
 
+fn write_only(path: &Path) -> File {
+    File::options().write(true).create(true).truncate(false).open(path).unwrap()
+}
+
+/// The kernel shows the size that it keeps to a `statx` that forbids it to ask.
+fn kept_size(file: &File) -> u64 {
+    let flags = AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;
+    rustix::fs::statx(file, "", flags, StatxFlags::SIZE).unwrap().stx_size
+}
+
+/// A file that holds "abc", and is open for writing on the second mount. Also gives its path on the first.
+fn written_elsewhere(cluster: &Cluster, name: &str) -> (PathBuf, File) {
+    let [here, there] = on_both(cluster, name);
+    let elsewhere = write_only(&there);
+    set_mode(&there, 0o644);
+    elsewhere.write_all_at(b"abc", 0).and_then(|()| elsewhere.sync_all()).unwrap();
+    (here, elsewhere)
+}
+
+#[test]
+fn as_root_a_nodes_first_rank_opens_a_shared_file_to_write_it_without_measuring_it() {
+    let cluster = launch(&["--write-behind", "--ignore-syncfs"]);
+    // The mount measures if it does not catch its caller asleep.
+    let is_unmeasured = |round: u32| {
+        let (here, _elsewhere) = written_elsewhere(&cluster, &format!("checkpoint.{round}"));
+        let mut first = write_only(&here);
+        let kept = kept_size(&first);
+        assert_eq!((first.seek(SeekFrom::End(0)).unwrap(), first.metadata().unwrap().len()), (3, 3));
+        kept == 0
+    };
+    assert!((0..100).any(is_unmeasured));
+}
+
+#[test]
+fn as_root_a_reader_leaves_the_kernel_with_the_true_size_beside_opens_that_do_not_measure() {
+    let cluster = opened_to_users(launch(&["--write-behind", "--ignore-syncfs"]));
+    for round in 0..50 {
+        let (here, _elsewhere) = written_elsewhere(&cluster, &format!("file.{round}"));
+        let is_done = AtomicBool::new(false);
+        // These opens are refused, so the file never has a writer on this node, and only replies can give the kernel its size.
+        let keep_trying = || {
+            while !is_done.load(Relaxed) {
+                assert_eq!(errno(File::options().write(true).open(&here)), Some(libc::EACCES));
+            }
+        };
+        let kept = thread::scope(|scope| {
+            (0..2).for_each(|_| drop(scope.spawn(|| as_user_in(USER, &[], keep_trying))));
+            thread::sleep(Duration::from_millis(round % 10));
+            let kept = File::open(&here).map(|reader| kept_size(&reader));
+            is_done.store(true, Relaxed);
+            kept.unwrap()
+        });
+        assert!(kept >= 3, "round {round}");
+    }
+}
+
 #[test]
 fn as_root_a_late_rank_opens_a_shared_file_to_write_it_without_measuring_it() {
     let cluster = launch(&[]);
     let [here, there] = on_both(&cluster, "checkpoint");
-    let write_only = |path| File::options().write(true).create(true).truncate(false).open(path).unwrap();
-    let [elsewhere, _neighbour] = [&there, &here].map(write_only);
-    // The kernel shows the size that it keeps to a `statx` that forbids it to ask.
-    let kept_size = |file: &File| {
-        let flags = AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;
-        rustix::fs::statx(file, "", flags, StatxFlags::SIZE).unwrap().stx_size
-    };
+    let [elsewhere, _neighbour] = [&there, &here].map(|path| write_only(path));
     // A lookup measures the file while the directory has no lease, as just after its change.
     let is_unmeasured = |size: u64| {
         elsewhere.write_all_at(b"x", size - 1).unwrap();
