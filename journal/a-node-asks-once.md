@@ -51,4 +51,4 @@ The last could use the inode that the kernel's check has just fetched, in the sa
 The count no longer grows with the ranks, and should fall when the leader is slow, because more ranks then join each request.
 
 A file for each rank still costs a commit and two questions, one after another under the directory's lock. Only a delegation of the directory would remove those.
-The leader was not profiled, and nothing was run on more than 24 mounts.
+The leader was not profiled, and nothing was run on more than 24 mounts. [A later entry](leader-throughput.md) does both.
