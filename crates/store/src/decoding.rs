@@ -2,10 +2,12 @@
 //!
 //! Both go in *runs* of many fragments, because at 16+4 a message for each source of each would cost more than its bytes.
 
+use std::pin::pin;
 use std::time::Duration;
 
 use bytes::Bytes;
 use cue::Cue;
+use futures::future::maybe_done;
 use protocol::store::{
     Answer, Fetch, FetchRun, FetchedRun, MAX_RUN, MAX_RUN_BLOCKS, Priority, Rebuild, RebuildRun, Refusal,
 };
@@ -18,12 +20,22 @@ use crate::server::{DECODING, Server};
 /// longer queue would spend all of its allowance on answers that nobody takes.
 pub(crate) const QUEUE_TIME_MAX: Duration = Duration::from_secs(50);
 
-/// Which items of a run are sent, and their bytes.
+/// With no clients to yield to, a decoder declines a run that finds it busy for this long, and the peer tries another. Runs would
+/// otherwise stay with the decoders that chance gave them to, and the one with the longest queue would end the rebuild alone.
+pub(crate) const BUSY_PATIENCE: Duration = Duration::from_millis(200);
+
+/// Which items of a run are sent, and their bytes. It lists no items at all if the run is declined.
 type RunReply = (Vec<bool>, Vec<Bytes>);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Asker {
+    Itself,
+    Peer,
+}
 
 impl Server {
     pub(crate) async fn rebuild(&self, caller: &Caller, RebuildRun(run): RebuildRun) -> Answer<RunReply> {
-        let fragments = self.decode_run(&run, QUEUE_TIME_MAX).await?;
+        let fragments = self.decode_run(&run, Asker::Peer).await?;
         let room = caller.reserve(fragments.iter().flatten().map(Bytes::len).sum()).await;
         Ok(pack_run(fragments, room))
     }
@@ -57,14 +69,14 @@ impl Server {
     }
 
     pub(crate) async fn decode(&self, rebuild: &Rebuild) -> Answer<Bytes> {
-        self.decode_run(std::slice::from_ref(rebuild), Duration::MAX)
+        self.decode_run(std::slice::from_ref(rebuild), Asker::Itself)
             .await?
             .pop()
             .flatten()
             .ok_or(Refusal::Missing)
     }
 
-    async fn decode_run(&self, run: &[Rebuild], queue_time_max: Duration) -> Answer<Vec<Option<Bytes>>> {
+    async fn decode_run(&self, run: &[Rebuild], asker: Asker) -> Answer<Vec<Option<Bytes>>> {
         let is_run = |first: &&Rebuild| run.len() <= MAX_RUN && run.iter().all(|it| it.is_like(first));
         let Rebuild { group, header, seat, priority, .. } = run.first().filter(is_run).ok_or_else(no_run)?;
         let shard_id = self.seats.lock().member(*group).ok_or(Refusal::NotReady).and_then(|member| {
@@ -78,8 +90,15 @@ impl Server {
         }
         let bytes = run.iter().map(Rebuild::bytes).sum::<usize>() * header.stripe.code.k();
         let room = if *priority == Priority::Rescue { &self.rescuing } else { &self.decoding };
+        let is_idle = *priority == Priority::Background && !self.pace.has_clients();
+        let mut room = pin!(maybe_done(room.acquire_many(bytes.min(DECODING) as u32)));
+        if asker == Asker::Peer && is_idle && timeout(BUSY_PATIENCE, &mut room).await.is_err() {
+            return Ok(Vec::new());
+        }
+        let queue_time_max = if asker == Asker::Peer { QUEUE_TIME_MAX } else { Duration::MAX };
         let queue = async {
-            let room = room.acquire_many(bytes.min(DECODING) as u32).await;
+            room.as_mut().await;
+            let room = room.as_mut().take_output();
             if self.is_paused(&run[0]) {
                 return None;
             }

@@ -6,6 +6,7 @@ use client::{Client, Stripes};
 use cue::Cue;
 use layout::Code;
 use protocol::cluster::{GetStatus, Traffic};
+use protocol::namespace::{Place, Recode};
 use protocol::store::Lookup;
 use protocol::{Group, Header, Seats};
 use tokio::time::{Instant, sleep};
@@ -517,7 +518,7 @@ fn before_the_grace_only_the_records_that_can_bear_no_further_loss_are_healed() 
 }
 
 #[test]
-fn a_cluster_gains_spare_seats_for_new_files_and_old_ones_stay_readable() {
+fn a_cluster_gains_spare_seats_for_new_files_and_old_ones_can_be_migrated() {
     scenario(async |site| {
         let scene = Scene::with_code(site, "8+3").await;
         scene.write(RECORD, RECORDS).await;
@@ -531,6 +532,15 @@ fn a_cluster_gains_spare_seats_for_new_files_and_old_ones_stay_readable() {
         };
         assert_eq!(layout.code.to_string(), "8+3+3");
         scene.read_back(site, RECORD * RECORDS).await;
+
+        let (id, (parent, name)) =
+            (scene.client.resolve("file").await.unwrap(), scene.client.resolve_parent("file").await.unwrap());
+        let order = Recode { id, names: vec![Place::new(parent, name)], code: layout.code };
+        sleep(seconds(60)).await;
+        assert!(scene.client.recode(order, |_| {}).await.unwrap());
+        let migrated = scene.client.contents(scene.client.resolve("file").await.unwrap()).await;
+        assert_eq!(migrated.unwrap().unwrap().layout.code, layout.code);
+        scene.read_back(site, RECORD * RECORDS).await;
         scene.check().await;
     });
 }
@@ -542,5 +552,27 @@ fn format_gives_as_many_spare_seats_as_the_domains_allow_if_it_is_asked_to() {
         let link = site.link("m0");
         link.format_with(13, None, protocol::cluster::WantSpareSeats(true), |_| {}).await.unwrap();
         assert_eq!(link.call(GetStatus).await.unwrap().groups_by_code, [("8+2+2".parse().unwrap(), 13)]);
+    });
+}
+
+/// Writers prefer the fast disks, which therefore fill first. The slow ones must then take their turn.
+#[test]
+fn disks_of_unequal_speeds_fill_to_four_fifths_with_no_error() {
+    scenario(async |site| {
+        const DISK: u64 = 12 << 20;
+        let scene = Scene::with_code(site, "8+3+3").await;
+        let nodes = Vec::from_iter((0..15).map(|nth| site.world.node(&format!("s{nth}"))));
+        for (nth, node) in nodes.iter().enumerate() {
+            node.set_capacity(DISK);
+            node.set_disk_rate(Some(if nth % 5 == 4 { 2 << 20 } else { 20 << 20 }));
+        }
+        let (file, mut length) = (scene.client.open_path("file").await.unwrap(), 0);
+        let bytes = contents(15 * DISK as usize);
+        while nodes.iter().map(|node| node.used()).sum::<u64>() < 15 * DISK * 4 / 5 {
+            file.write_all(length as u64, &bytes[length..][..1 << 20]).await.unwrap();
+            length += 1 << 20;
+        }
+        assert!(length as u64 > 15 * DISK * 4 / 10, "only {length} bytes are data");
+        scene.read_back(site, length).await;
     });
 }

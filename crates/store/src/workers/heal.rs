@@ -29,11 +29,11 @@ use protocol::store::{
 use protocol::{Header, Holding, Seat, Seats};
 use tokio::sync::Semaphore;
 use tokio::task::yield_now;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::decide::poll;
 use super::{ShardContext, is_sound};
-use crate::decoding::QUEUE_TIME_MAX;
+use crate::decoding::{BUSY_PATIENCE, QUEUE_TIME_MAX};
 use crate::membership::Member;
 use crate::shard;
 use crate::shard::HealTurns;
@@ -141,7 +141,11 @@ fn wanted(context: &ShardContext, pass: &Pass<'_>) -> impl futures::Stream<Item 
 /// Each run is cut only when its turn comes, to the size that suits the clients then.
 fn runs_of(context: &ShardContext, mut page: Vec<Rebuild>) -> impl Iterator<Item = Vec<Rebuild>> {
     std::iter::from_fn(move || {
-        let most = if context.server.pace.has_clients() { RUN_BLOCKS_UNDER_LOAD } else { MAX_RUN_BLOCKS };
+        // The last runs are short, so that all decoders finish together.
+        let ledger = context.step(|member, shard| shard::ledger(shard.tables, member.shard_id)).ok()?;
+        let share = ledger.wanted_bytes as usize / layout::SEALED_BLOCK / (2 * RUNS);
+        let longest = if context.server.pace.has_clients() { RUN_BLOCKS_UNDER_LOAD } else { MAX_RUN_BLOCKS };
+        let most = share.clamp(RUN_BLOCKS_UNDER_LOAD, longest);
         let (first, mut blocks) = (page.first()?.clone(), 0);
         let fits = |it: &mut Rebuild| {
             blocks += if it.is_like(&first) { it.blocks() } else { return false };
@@ -297,12 +301,29 @@ fn check_room(context: &ShardContext, priority: Priority, bytes: u64) -> Option<
     has_room.then_some(())
 }
 
-/// Asks the peer that has the fewest runs, so that a slow one holds up only its share of them.
+/// Offers a run to one peer after another, until one is not too busy to take it.
 async fn have_decoded(
     context: &ShardContext,
     run: &[Rebuild],
     pass: &Pass<'_>,
 ) -> Option<Vec<Option<Bytes>>> {
+    let began = Instant::now();
+    while began.elapsed() < PATIENCE {
+        let (asked, answer) = (Instant::now(), ask_a_decoder(context, run, pass).await?);
+        if !answer.0.is_empty() {
+            return Some(split_run(run.iter().map(Rebuild::bytes), answer).collect());
+        }
+        sleep_until(asked + BUSY_PATIENCE).await;
+    }
+    None
+}
+
+/// Asks the peer that has the fewest runs, so that a slow one holds up only its share of them.
+async fn ask_a_decoder(
+    context: &ShardContext,
+    run: &[Rebuild],
+    pass: &Pass<'_>,
+) -> Option<(Vec<bool>, Bytes)> {
     let (first, silent) = (run.first()?, context.step(|member, _| Ok(member.term.silent)).ok()?);
     let useless = first.passed_over | silent;
     let peers =
@@ -321,7 +342,7 @@ async fn have_decoded(
     if asked.elapsed() < QUEUE_TIME_MAX {
         *pass.decoding.lock().entry(peer).or_default() -= 1;
     }
-    Some(split_run(run.iter().map(Rebuild::bytes), answer?).collect())
+    answer
 }
 
 /// Runs beside a pass, so that a rebuild never waits to find out that the former is dead.
