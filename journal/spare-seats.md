@@ -20,7 +20,7 @@ The odds below are hypergeometric, for 64 random groups on 64 servers of which e
 | A core of 9 that knows every record, by bare headers | 9; 5 | 4 of 9 | 1.05% | 49% |
 | A core of 13 with spare seats of its own | 11; 7 | 6 of 13 | 0.05% | 3.2% |
 | **A majority of a core of 9, and two kinds of witness set** | **9; 5** | 5 of 9 | 0.08% | **4.8%** |
-| The same, if all groups shared seven disjoint cores (not built) | 9; 5 | 5 of 9 | 0.08% | 0.5% |
+| The same, if all groups share [seven disjoint cores](placing-spare-seats.md#disjoint-cores) | 9; 5 | 5 of 9 | 0.08% | 0.5% |
 
 No rule with reads of five can do better than a majority: a write must meet every five of the nine. With reads of six, a write could do with four of the core. But then a dead writer's narrow offer,
 which five members can fill in, and a later wide write need have no member in common. That would take a new rule for the settler, so it was dropped on paper.
@@ -49,7 +49,7 @@ A reader asks the best 16 of the first twenty. If some have no fragment, it fetc
 
 ## Healing by count
 
-A seat with no fragment keeps the mark, so that it frees what the record covers, but is *excused* from healing. In the record's own epoch, one holder's log excuses it. After any other mark it polls the group, and is excused if it counts twenty holders.
+A seat with no fragment keeps the mark, so that it frees what the record covers, but is *excused* from healing. One holder's log excuses it, [unless the holders have restarted](absent-holders.md#no-polls-on-a-return). After any other mark it polls the group, and is excused if it counts twenty holders.
 Otherwise the earliest free seats with room heal, with no new epoch. A seat that loses a fragment counts again.
 
 A compaction still goes to all 28 seats, because its proof needs every member to hold it. The spare seats free their fragments at the mark. The model shows that a count must then never excuse a first seat: it would count fragments that are about to go.
@@ -99,14 +99,10 @@ The number of voters goes by a code's parity, and at first counted the spare sea
 
 ## What is left
 
-- **Five dead in one core stop its group,** which is one cluster in twenty with eight of 64 dead. Drawing all cores from a few disjoint sets would make that one in 200.
-- **A file's first chunk has a 5+4 group,** which four dead servers stop: 1% of files. Such a code cannot have spare seats, so a new file should avoid a group that is short.
+Later entries say [how many spare seats a cluster gets and who sits in them](placing-spare-seats.md), and [what happens while a holder is down](absent-holders.md).
+
 - Readers do not learn the holders ahead. A record that went around a server costs them a round trip or more, and a small read of its missing column fetches k blocks.
 - Writers avoid a server only once it has refused for lack of room. They do not steer by how full it is.
-- A record is healed onto a free seat only if some seat wants it. When a holder dies later, that still takes a replacement.
-- A server that restarts, or replaces another, polls the group for every record that it has missed, even those that it need not hold.
-- Four servers down in one group still start its rebuild after the short grace. That slowed the restart above.
 - Each seat follows every other's log, so an idle group of 28 costs about twice the messages of one of 20.
 - A compaction sends 28 fragments and keeps 20.
-- Replacements take no account of which seats are spare, so the servers' shares of first seats drift.
 - Slow disks, lost packets, separate machines and guests were not measured.
