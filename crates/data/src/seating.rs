@@ -21,12 +21,21 @@ const SLOW_MARGIN: Duration = Duration::from_millis(10);
 /// A server counts as this much slower if it has less than half the usual share of its disk free. Fast servers would otherwise
 /// fill first, and leave a group too few seats with room. It is still preferred to a server that is silent.
 const CRAMPED_PENALTY: Duration = Duration::from_secs(1);
+/// With more than this free, a disk is not avoided merely because a few others are empty, as they are after growth.
+const FILLING_FREE_PERCENT: u8 = 40;
 
 /// How much slower each of a group's servers counts for its lack of room. With the usual disk half full, that begins at 75%.
+///
+/// If only a few servers are slow, the usual disk is a fast one, and all of those fill together. So once a disk is
+/// [filling](FILLING_FREE_PERCENT), it is also compared with the roomiest eighth of the group.
 pub(crate) fn cramping(group: &[Reading]) -> impl Fn(&Reading) -> Duration + use<> {
     let usual = median(group.iter().filter_map(|it| it.free_percent)).unwrap_or_default();
+    let mut rooms = Vec::from_iter(group.iter().filter_map(|it| it.free_percent));
+    rooms.sort_unstable();
+    let roomy = rooms.iter().rev().nth(rooms.len() / 8).copied().unwrap_or_default();
+    let least = (usual / 2).max(FILLING_FREE_PERCENT.min(roomy / 2));
     move |reading| match reading.free_percent {
-        Some(free) if free < usual / 2 => CRAMPED_PENALTY,
+        Some(free) if free < least => CRAMPED_PENALTY,
         _ => Duration::ZERO,
     }
 }

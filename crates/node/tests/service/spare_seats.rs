@@ -571,6 +571,8 @@ fn disks_of_unequal_speeds_fill_to_four_fifths_with_no_error() {
         while nodes.iter().map(|node| node.used()).sum::<u64>() < 15 * DISK * 4 / 5 {
             file.write_all(length as u64, &bytes[length..][..1 << 20]).await.unwrap();
             length += 1 << 20;
+            // A server measures its room once a second, and no real disk fills within a few of those.
+            sleep(seconds(1) / 4).await;
         }
         assert!(length as u64 > 15 * DISK * 4 / 10, "only {length} bytes are data");
         scene.read_back(site, length).await;
