@@ -36,7 +36,49 @@ A successor still polls for the records of which its former was a holder, and fo
 
 ## What was measured
 
-@MEASURED@
+All are real processes on four cores of a shared machine, with disks in memory. Every byte was read back.
+
+### A return just after the grace
+
+30 servers had 16+4+8 and a grace of 8 s. One was killed, and started again 11 s later. Each figure is one run, beside a compiler.
+
+| records on the server | 682 | 5,461 |
+|---|--:|--:|
+| Replaced: its own CPU-s; the MiB that it took in | 0.37; 2.9 | 1.41; 14.8 |
+| **Keeps its seats** | 0.22; 2.8 | **0.31; 3.6** |
+| All servers' CPU-s from the kill to health, replaced; keeps its seats | 13.1; 5.8 | 18.3; 13.9 |
+
+So the server's own cost is nearly flat. The cluster's is not at this size, because nearly the whole rebuild fits in the seconds that the server is away. It is bounded by that time, and not by the records.
+
+### The rebuild
+
+40 servers on links of 32 Mbit/s lost one that held about 48 MiB. The limit is 16 bytes for each at the sum of the links, about 5.3 s. Each figure is one run, and includes up to a second of the measuring.
+
+| | by free seats, over the limit | by successors | busiest incoming link, over the mean |
+|---|--:|--:|--:|
+| Runs stay with the decoder that they were dealt to | 2.28 | 2.70 | 1.72; 1.98 |
+| **A busy decoder declines after 0.2 s, and the last runs are short** | 1.78 | | 1.20 |
+| That, and a decoder takes two long runs at once (dropped) | 1.86 | | 1.35 |
+| That, and it waits four times as long for its last sources (dropped) | 1.81 | 1.90 | 1.29; 1.16 |
+| The third row, on links with a queue of 1 s in place of 50 ms | 1.64 | | 1.32 |
+
+The two parts of the second row were not measured apart. **The aim of 1.5 is missed.** The sources' links are now the limit. They send 20.8 bytes for each that is rebuilt, of which 17.0 arrive: the rest is dropped where
+15 sources meet at one decoder, as the last row shows (17.1 and 17.1). The guess had been that hedged fetches were the waste. And the busiest source sends 1.27 times the mean, because it shares more groups with the lost server.
+
+### What a healthy checkpoint costs the free seats
+
+32 servers took 1 GiB under write-behind, as about 320 records, of which 35 to 44% were not on the first twenty seats. These are counts for each record, in two runs, from `absent-holders.patch`.
+
+| | 16+4 | 16+4+8 |
+|---|--:|--:|
+| Marks sent through logs | 0 | 8.0 |
+| Answers that carry news | 0.4; 1.4 | 3.0; 3.6 |
+| Rows of logs read | 1; 12 | 19; 22 |
+| Polls, and marks with too few holders | 0 | 0 |
+
+So odd seats cause no extra telling. Answers come every 2 s whatever they carry, and are fewer for each record in a longer job. Without the counters, three runs of each in turn took the servers 6.5, 6.9 and 7.0 CPU-s
+against 8.4, 6.7 and 8.5, and 1.06 times the write calls. Part of that is chance: all idle questions for news end together every 20 s, and such a wave took about 3 CPU-s for 38,000 answers. That is 0.3% of a core for each server at 16+4+8.
+**Nothing here was cut.** What remains is the free seats' eight rows, which they need in order to heal for a holder.
 
 ## What is left
 
