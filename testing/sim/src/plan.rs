@@ -192,13 +192,7 @@ impl Plan {
             let others: u32 = self.faults.iter().map(|(weight, _)| weight).sum();
             self.faults.push((others / 2 + 1, Fault::HolderLoss));
         }
-        Self {
-            buffered: false,
-            read_cache: None,
-            writes_behind: true,
-            span: self.span.max(3 * u64::from(self.chunk)),
-            ..self
-        }
+        Self { buffered: false, writes_behind: true, span: self.span.max(3 * u64::from(self.chunk)), ..self }
     }
 
     /// Whether a write that has returned may not be on the servers yet.

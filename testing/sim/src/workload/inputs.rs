@@ -53,7 +53,9 @@ impl Worker {
         if dice.chance(0.1) {
             self.unlink(INPUT).await;
         }
-        if dice.chance(0.5) || self.open_existing(INPUT).await.is_none() {
+        // The judge of streams knows a descriptor by its create.
+        let writes_behind = self.workload.0.plan.writes_behind;
+        if writes_behind || dice.chance(0.5) || self.open_existing(INPUT).await.is_none() {
             self.create(INPUT, false).await?;
         }
         if dice.chance(0.3) {
@@ -61,6 +63,11 @@ impl Worker {
             self.truncate(dice.pick(&[0, 0, offset])).await?;
         }
         let (offset, len) = dice.pick(&[self.workload.range(), (0, self.workload.0.plan.span)]);
-        self.write(offset, len).await
+        if writes_behind && dice.chance(0.7) {
+            self.write_run(dice).await?;
+        } else {
+            self.write(offset, len).await?;
+        }
+        self.sync().await.map(|()| self.close())
     }
 }

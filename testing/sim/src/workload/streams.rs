@@ -50,7 +50,7 @@ impl Worker {
         Some(())
     }
 
-    async fn write_run(&self, dice: &Dice) -> Option<()> {
+    pub(super) async fn write_run(&self, dice: &Dice) -> Option<()> {
         let (span, chunk) = (self.workload.0.plan.span, u64::from(self.workload.0.plan.chunk));
         let mut offset = match dice.range(0..3) {
             0 => self.workload.range().0,
