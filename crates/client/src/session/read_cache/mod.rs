@@ -67,7 +67,8 @@ impl Handle {
     ) -> Result<Vec<Bytes>> {
         let Some((cached, has_term)) = self.cached_file() else { return uncached.await };
         let read = self.describe_read(&cached, offset, len, has_term);
-        if let Some(parts) = read.take_or_fetch() {
+        let is_declined = read.is_cheaper_in_step() && self.has_neighbours();
+        if let Some(parts) = (!is_declined).then(|| read.take_or_fetch()).flatten() {
             read.fetch_ahead();
             self.0.client.name_cache().note_use();
             if let Some(bytes) = Box::pin(self.read_from(&read, &parts)).await? {
@@ -133,6 +134,11 @@ impl Handle {
     pub(super) fn is_kept_when_read(&self) -> bool {
         self.cached_file()
             .is_some_and(|(cached, has_term)| has_term && cached.size.end <= cached.sizes().kept_file_max)
+    }
+
+    /// Whether this node has other descriptors on the file.
+    fn has_neighbours(&self) -> bool {
+        self.0.watch.session.state.lock().files.get(&self.id()).is_some_and(|open| open.descriptors.len() > 1)
     }
 
     /// The file's place in the cache, if it is closed, and whether the name cache has a term.

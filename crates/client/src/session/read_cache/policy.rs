@@ -112,6 +112,12 @@ impl Read<'_> {
             .then_some((sweep, ahead.min(AHEAD_MAX * block)))
     }
 
+    /// Whether read-ahead would serve it better if other ranks make the same reads at the same time. They then share the blocks
+    /// there too, and a question for the time costs less than a lookup of headers.
+    pub(super) fn is_cheaper_in_step(&self) -> bool {
+        self.needs_second_reader() && !self.passes_end
+    }
+
     /// For a read that has gone past the cache.
     pub(super) fn note_miss(&self, took: Duration) {
         // Read-ahead may have answered any other.
