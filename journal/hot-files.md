@@ -37,6 +37,8 @@ The four changes were not timed apart. That build made joint reads only after a 
 
 ## What is left
 
+The [read cache](read-cache.md), which is off by default, removes the first two of these for closed files.
+
 - A rank that reads before any other has opened the file fetches its first call for itself.
 - A read that passes the end of the file uses no block. So a file of 64 KiB that is read in calls of 1 MiB is still fetched once for each rank.
 - A read whose own node's link is the slow part still hedges, and so fetches parity as well: 1.8 copies at 2+2 in the simulator. At 32 KiB/s there, the reads ran into their deadline.

@@ -41,3 +41,49 @@ A miss heats its block of 1 MiB by what the miss costs, and a hot block is fetch
 - **A fixed cost for a miss** fetched 780 MiB for 47 MiB of random reads. That halved the time on loopback, but would take six times as long at 200 Mbit/s, by arithmetic. The cache now times its misses and its fetches (`costs.rs`).
 - **A wrong guess:** that the cache could follow a descriptor from the reads that it saw. Those that read-ahead answered at once passed it by, so a stream looked scattered, and slabs in calls of 8 KiB took 13.5 CPU-s in place of 4.0.
 - **Read-ahead stays** for files with writers, for strides, and for streams in files of over 256 MiB. For any other closed file the cache takes over from the third call, so no watch or joint read is made.
+
+## Measured
+
+Twelve servers at 8+2 with their data in memory, five mounts and the readers shared three cores of a busy virtual machine. Mounts with and without the cache, of one build, ran in turn, three times. Each run began with nothing of its file cached, and checked every byte.
+The files had 96 MiB ("small") or 300 to 600 MiB. Seconds:
+
+| Trusted clocks | no cache | cache |
+|---|---|---|
+| 16 ranks, slabs in 1 MiB calls | 1.39; 1.10; 1.00 | 1.09; 1.13; 0.66 |
+| the same in 8 KiB calls | 2.28; 1.60; 1.48 | 1.94; 1.53; 1.64 |
+| small file, 16 ranks, 1 MiB calls | 0.15; 0.16; 0.18 | 0.16; 0.14; 0.14 |
+| the same in 8 KiB calls | 0.29; 0.28; 0.27 | 0.23; 0.24; 0.29 |
+| small file, one rank, 1 MiB calls | 0.10; 0.09; 0.11 | 0.10; 0.10; 0.11 |
+| small file, four ranks read all of it in 64 KiB calls | 0.44; 0.51; 0.51 | 0.25; 0.25; 0.23 |
+| small file, 3,000 random reads of 4 KiB | 1.66; 2.27; 1.57 | **0.67; 0.69; 0.48** |
+| 600 MiB, 10,000 of them by four ranks | 3.18; 2.53; 2.56 | 2.12; 1.59; 1.18 |
+| small file, backwards in 8 KiB calls (one run) | 7.4 | **0.62** |
+| the same, transposed | 1.64; 1.74; 1.67 | 1.02; 1.09; 1.09 |
+| second to fourth `import numpy` (0.18; 0.23; 0.18 from tmpfs) | 0.90; 0.89; 0.78 | 0.79; 0.78; 0.68 |
+
+| Untrusted clocks, small file | no cache | cache |
+|---|---|---|
+| one rank, 1 MiB calls | 0.14; 0.18; 0.17 | 0.16; 0.18; 0.19 |
+| 16 ranks, 1 MiB calls | 0.18; 0.19; 0.20 | 0.19; 0.22; 0.18 |
+| 16 ranks, 64 KiB calls | 0.63; 0.56; 0.63 | 0.56; 0.46; 0.56 |
+| 600 random reads of 4 KiB | 0.61; 0.59; 0.51 | 0.59; 0.67; 0.45 |
+| four ranks read all of it in 64 KiB calls | 1.59; 1.46; 1.44 | **2.25; 1.79; 2.00** |
+
+Because of the last row, such calls now skip the cache while the node has another descriptor on the file. That was not timed again.
+
+The first two rows take the same path with and without the cache, so they show the noise. Random reads of the large file still fetch all of its 600 MiB on loopback. The rule for slow links has not been run on one.
+A second pass over 300 files of 20 KiB made no request to a storage server, against 1,937.
+
+One hot file, on 12 servers and six mounts with links of 32 Mbit/s, one run each. Copies fetched by each mount:
+
+| | no cache, untrusted | cache, untrusted | cache, trusted |
+|---|--:|--:|--:|
+| 96 ranks read 1 MiB, or 4 MiB | 1.4 | 1.0 | 1.0 |
+| 1,024 ranks read 64 KiB | 178 | 3.2 | 1.3 |
+
+## What is left
+
+- **A second Python start takes about four times as long as from tmpfs.** Both figures include a launcher's fixed time, so the true ratio is higher. 675 of its 1,119 requests remain, most likely the page faults of shared libraries,
+  which are read under watches and pass the cache by. To fill pages under the inode's lease would remove those. Each lookup, open and read would still be a FUSE request, and opens still commit holds.
+- A file that a guest has written has no closed size, so it is never cached.
+- The cache does not shrink when the node is short of memory, and one user can fill it.
