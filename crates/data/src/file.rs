@@ -667,9 +667,9 @@ impl File {
         self.shared.habits.displacement.is_likely() && !self.has_small_records()
     }
 
-    /// See [`Holders::learn`].
-    pub(crate) async fn learn_holders(&self, chunks: &[Piece]) -> BTreeMap<u64, Holders> {
-        READER.scope(self.user, Holders::learn(self.servers(), self.id(), chunks)).await
+    /// See [`Servers::learn_holders`].
+    pub(crate) async fn learn_holders(self, chunks: Vec<Piece>) -> BTreeMap<u64, Holders> {
+        READER.scope(self.user, self.servers().learn_holders(self.id(), &chunks)).await
     }
 
     /// Reads a range of one chunk for read-ahead. Returns false if a read of it might fail, or find the end of the file.

@@ -32,6 +32,7 @@ mod recalls;
 mod rewinds;
 mod room;
 mod round;
+mod scouting;
 mod seating;
 mod senders;
 mod sending;

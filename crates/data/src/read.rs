@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use cue::Cue;
@@ -396,8 +397,10 @@ impl Reading<'_> {
         unexpected.flat_map(|source| source.header.stripe.seats_for(live_hull(source))).collect()
     }
 
-    fn senders(&self, avoided: Seats) -> Senders<'_> {
-        Senders { roster: self.roster, avoided, expects_small_records: self.options.expects_small_records }
+    fn senders(&self, avoided: Seats) -> Senders<impl Fn(Seat) -> Duration> {
+        let now = Instant::now();
+        let read_time = move |seat| self.roster.peer(seat).reading(now).read_time;
+        Senders { read_time, avoided, expects_small_records: self.options.expects_small_records }
     }
 
     /// Whom to ask for which columns, for each kind of record that the read expects.

@@ -13,10 +13,8 @@ use std::time::Duration;
 use layout::Stripe;
 use protocol::store::RecordColumns;
 use protocol::{Seat, Seats, overlap};
-use tokio::time::Instant;
 
 use crate::holders::Holders;
-use crate::servers::GroupConns;
 
 /// A read of this many bytes takes a parity fragment in place of a data fragment, if the wait for it is
 /// shorter by this factor and by this time.
@@ -28,13 +26,14 @@ const DETOUR_TIME: Duration = Duration::from_millis(10);
 const DETOUR_FACTOR_FOR_SMALL_RECORDS: f32 = 4.0;
 
 /// Chooses among the members of one group, as they are now.
-pub(crate) struct Senders<'a> {
-    pub(crate) roster: &'a GroupConns,
+pub(crate) struct Senders<F> {
+    /// How long a read at a member should take.
+    pub(crate) read_time: F,
     pub(crate) avoided: Seats,
     pub(crate) expects_small_records: bool,
 }
 
-impl Senders<'_> {
+impl<F: Fn(Seat) -> Duration> Senders<F> {
     /// Whom to ask for which columns of a record's bytes in `range`. Without its `holders` this is a guess.
     pub(crate) fn of_record(
         &self,
@@ -42,13 +41,13 @@ impl Senders<'_> {
         range: Range<u32>,
         holders: Option<Seats>,
     ) -> Vec<(Seat, Seats)> {
-        let (code, now) = (stripe.code, Instant::now());
+        let code = stripe.code;
         let owners: Seats = stripe.seats_for(range.clone()).into_iter().collect();
         let may_detour = owners.len() == code.k() && range.len() >= DETOUR_BYTES;
         let factor = if self.expects_small_records { DETOUR_FACTOR_FOR_SMALL_RECORDS } else { DETOUR_FACTOR };
         let wait = |seat| match (may_detour, owners.contains(seat)) {
-            (true, true) => self.roster.peer(seat).reading(now).read_time,
-            (true, false) => self.roster.peer(seat).reading(now).read_time.mul_f32(factor) + DETOUR_TIME,
+            (true, true) => (self.read_time)(seat),
+            (true, false) => (self.read_time)(seat).mul_f32(factor) + DETOUR_TIME,
             (false, true) => Duration::ZERO,
             (false, false) => DETOUR_TIME,
         };

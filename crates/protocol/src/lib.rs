@@ -12,7 +12,6 @@ pub mod file_notes;
 pub mod file_time;
 pub mod guest;
 pub mod history;
-pub mod holders;
 pub mod meta;
 pub mod mounts;
 pub mod namespace;

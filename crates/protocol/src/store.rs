@@ -11,7 +11,6 @@ use serde::{Deserialize, Serialize};
 use crate::extents::{ListData, Listed};
 use crate::file_notes::KeepNotes;
 use crate::history::{KeepStamp, Stamp};
-use crate::holders::ListRecords;
 use crate::ids::TombstoneCursor;
 use crate::position::{Position, SignedPosition};
 use crate::quiesce::Quiesce;
@@ -524,6 +523,21 @@ pub struct RecordColumns {
     pub version: Version,
     /// With none, the member sends nothing of it.
     pub columns: Seats,
+}
+
+/// The most chunks in one [`ListRecords`].
+pub const MAX_LISTED_CHUNKS: usize = 16;
+/// A member lists no chunk that has more records than this. Each request for its bytes would have to name them all.
+pub const MAX_LISTED_RECORDS: usize = 256;
+
+/// Asks a server for the records of several chunks, in any of its groups. Each answer is what a [`Lookup`] with no
+/// columns would find, but it is only a hint: the server gives it with no lease, and before it is on disk.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListRecords {
+    /// The file.
+    pub file: FileId,
+    /// Each chunk's group, file offset and length.
+    pub chunks: Vec<(At, u64, u32)>,
 }
 
 /// A measure that also watches the file's end. It is refused unless the session stands.

@@ -2,8 +2,7 @@
 
 use futures::future::join_all;
 use protocol::Seats;
-use protocol::holders::{ListRecords, MAX_LISTED_CHUNKS, MAX_LISTED_RECORDS};
-use protocol::store::{Answer, Found, Lookup};
+use protocol::store::{Answer, Found, ListRecords, Lookup, MAX_LISTED_CHUNKS, MAX_LISTED_RECORDS};
 use tokio::time::Instant;
 use transport::Caller;
 

@@ -351,7 +351,9 @@ impl Reader {
             if !is_strided && length >= DETOUR_BYTES as u64 && file.has_displaced_records() {
                 let soon = end.saturating_add(length).min(size - 1);
                 for from in [start, end.min(soon), soon] {
-                    state.blocks.scouts.send_to(file, from..from.saturating_add(sizes.likely).min(size));
+                    let likely = from..from.saturating_add(sizes.likely).min(size);
+                    let learn = |chunks| file.without_descriptor().learn_holders(chunks);
+                    state.blocks.scouts.send_to(file.servers().host(), file.layout(), likely, learn);
                 }
             }
             state.blocks.fetch(file, watch, window, range.clone(), is_band, call >= FETCH_STEP)?;

@@ -7,11 +7,10 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::Shared;
-use host::{Task, expendable};
-use layout::Piece;
-use protocol::holders::MAX_LISTED_CHUNKS;
+use host::{Host, Task, expendable};
+use layout::{Layout, Piece};
+use protocol::store::MAX_LISTED_CHUNKS;
 
-use crate::File;
 use crate::holders::Holders;
 
 /// Holders are forgotten after this long, so that a reader does not go on avoiding a member that was late once.
@@ -36,8 +35,15 @@ struct Entry {
 
 impl Scouts {
     /// Starts to learn the holders of the chunks in `likely`, unless that has been done for the first or its group has no spare seats.
-    pub(super) fn send_to(&mut self, file: &File, likely: Range<u64>) {
-        let layout = file.layout();
+    pub(super) fn send_to<F>(
+        &mut self,
+        host: &Host,
+        layout: &Layout,
+        likely: Range<u64>,
+        learn: impl FnOnce(Vec<Piece>) -> F,
+    ) where
+        F: Future<Output = BTreeMap<u64, Holders>> + Send + 'static,
+    {
         let last = layout.chunk_at(likely.end.clamp(likely.start + 1, likely.start + SPAN_MAX) - 1);
         let is_new =
             |it: &Piece| !self.0.contains_key(&it.chunk.start) && layout.code_at(it.chunk.start).spares() > 0;
@@ -47,8 +53,7 @@ impl Scouts {
             return;
         }
         let ranges = Vec::from_iter(chunks.iter().map(Piece::in_file));
-        let (host, file) = (file.servers().host(), file.without_descriptor());
-        let learning = Box::pin(async move { Arc::new(file.learn_holders(&chunks).await) });
+        let learning = Box::pin(learn(chunks).map(Arc::new));
         let scout = host.spawn(expendable::run(learning).map(Option::unwrap_or_default)).shared();
         let expires = host.uptime() + KEPT_FOR;
         for Range { start, end } in ranges {
