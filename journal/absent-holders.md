@@ -50,6 +50,18 @@ All are real processes on four cores of a shared machine, with disks in memory. 
 
 So the server's own cost is nearly flat. The cluster's is not at this size, because nearly the whole rebuild fits in the seconds that the server is away. It is bounded by that time, and not by the records.
 
+### A checkpoint beside eight dead servers
+
+64 servers on links of 20 Mbit/s held an older file of 512 MiB, and took 1 GiB from 32 ranks under write-behind. Eight were killed 8 s before it began. Each figure is one run. The later build also has other changes of the same day.
+
+| times over the limit; longest call, s; MiB that servers sent | even | eight dead | eight at a tenth |
+|---|--:|--:|--:|
+| Replaced after the short grace | 1.34; 3.3; 25 | 4.66; 13.0; 3,696 | |
+| **They keep their seats** | 1.20; 2.3; 25 | 2.31; 3.8; 1,073 | 1.37; 5.0; 45 |
+
+Beside slow servers nothing is left to healing, so it does not fill their links. **Beside dead ones the aim of 1.2 is missed.** The traffic was not traced. It fits the older file's records that lost four of their twenty holders, in a fifth of the groups.
+Those can bear no further loss, so they are rescued at once, and the pacer's floor is a fifth of such a link. All four of their fragments are healed, where one would end the hurry. That is the next thing to try.
+
 ### The rebuild
 
 40 servers on links of 32 Mbit/s lost one that held about 48 MiB. The limit is 16 bytes for each at the sum of the links, about 5.3 s. Each figure is one run, and includes up to a second of the measuring.
