@@ -49,6 +49,9 @@ const RECHECK_TAIL: Duration = Duration::from_secs(1);
 /// An outlier's fragment is given up once it has been deferred for this long after its write returned. That is longer
 /// than a healthy connection stalls on a full link.
 const DEFERRAL_MAX: Duration = Duration::from_secs(5);
+/// After about 2 s the members count a record's holders themselves, and each fragment that is missing then is healed from k others.
+/// So a flush gives its stragglers to free seats once it has been on its way for this long.
+const REPLACEMENT_WAIT_MAX: Duration = Duration::from_millis(1500);
 /// A record's fragments share one allocation, which a trailing fragment keeps in memory. So it is copied if this many
 /// bytes trail to its server already.
 const COPY_BEHIND: usize = 256 << 10;
@@ -391,9 +394,7 @@ impl Sender {
             Tails::add(flight);
         }
         if has_stragglers && flight.is_windowed() {
-            // If the quorum itself was late, all the servers may be, and the stragglers get a little longer.
-            let State { began, patience, .. } = *flight.state.lock();
-            let due = (began + patience).max(returned + patience / 3);
+            let due = flight.state.lock().replacement_due(returned);
             flight.servers.host().detach(Flight::replace_overdue(Arc::downgrade(flight), due));
         }
     }
@@ -430,6 +431,13 @@ impl State {
             self.latest = Some(now);
         }
         self.sending.tick(is_any_overdue);
+    }
+
+    /// When a flush's stragglers are given to free seats. If the quorum itself was very late, all the servers may be, so the
+    /// stragglers always get a little longer.
+    fn replacement_due(&self, returned: Instant) -> Instant {
+        let latest = (self.began + REPLACEMENT_WAIT_MAX).max(returned + self.patience / 3);
+        self.overdue_at().map_or(latest, |overdue| overdue.min(latest))
     }
 
     /// When those that have not answered are late beside those that have. When all are slow the cluster is busy, and a
@@ -586,8 +594,7 @@ impl Flight {
             || self.servers.options().write_behind.is_some() && fragment.len() >= FRAGMENT_BYTES_MIN
     }
 
-    /// Gives a flush's overdue fragments to free seats. After about 2 s the members count its holders themselves, and each
-    /// fragment that is missing then is healed from k others.
+    /// Gives a flush's overdue fragments to free seats.
     async fn replace_overdue(tail: Weak<Self>, due: Instant) {
         sleep_until(due).await;
         let Some(flight) = tail.upgrade() else { return };
