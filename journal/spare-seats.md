@@ -102,7 +102,6 @@ The number of voters goes by a code's parity, and at first counted the spare sea
 Later entries say [how many spare seats a cluster gets and who sits in them](placing-spare-seats.md), and [what happens while a holder is down](absent-holders.md).
 
 - Only read-ahead [learns the holders ahead](known-holders.md). A record that went around a server costs other reads a round trip or more, and a small read of its missing column fetches k blocks.
-- Writers avoid a server only once it has refused for lack of room. They do not steer by how full it is.
 - Each seat follows every other's log, so an idle group of 28 costs about twice the messages of one of 20.
 - A compaction sends 28 fragments and keeps 20.
 - Slow disks, lost packets, separate machines and guests were not measured.

@@ -53,7 +53,7 @@ Any notice beyond the frontier ends the whole stream, which then claims again. C
 ### A window that a slow group does not fill
 
 A 16 MiB chunk's four records go to one group. With a limit on records in flight, one slow group would take all of it. So the limit is on the distance from the furthest record that has landed to the frontier: 24 MiB.
-Records that later ones have overtaken count only against the node's memory. This has not been measured beside slow servers.
+Records that later ones have overtaken count only against the node's memory. Beside slow servers that was not enough: see [flow control](flow-control.md), which replaced the fixed distance.
 
 ### One copy more than a synchronous write
 
@@ -88,7 +88,6 @@ So both stay until a write or a cut covers them: two rows for each chunk that a 
 - **A rerun that reads first,** as data sieving does, gets `EIO`. A large call has no claim of its own bytes, and overwrites take two rounds as before.
 - **A rerun releases only what follows its first 64 runs on each node, and its furthest.** A node without the switch releases nothing, and nor does a process that writes directly.
 - **`stripeline run` and the C API** see buffered bytes, but their direct writes are synchronous.
-- **A close or an `fsync` ends all of its node's streams** on the file, and not only its descriptor's. Those that had paid off begin again at their next write.
 - **The simulator's random seeds** write no streams. Six staged scenes catch the sabotage switches, and the node's tests have a random one with serial calls.
 - **A lookup measures the file,** and so recalls the claims past its end. Ranks that open late wait for the last rank's flushes.
 - **Each record takes fresh memory from the heap,** so a short burst pays a page fault for every page of its window. Reusing the buffers has not been tried.
