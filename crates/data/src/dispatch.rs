@@ -19,14 +19,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use layout::{Code, Stripe};
-use link::health::{Reading, Threshold};
+use link::health::Reading;
+use link::peer::Peer;
 use link::window::{Booking, Load};
+use parking_lot::Mutex;
 use protocol::{Seat, Seats};
 use tokio::time::{Instant, timeout};
 
-use crate::Servers;
 use crate::seating::{Fitness, Seating, cramping, median};
-use crate::servers::GroupConns;
 
 /// How long a fragment may be expected to take. It is several commits of a busy disk, so that a server always has the next at hand.
 const TARGET: Duration = Duration::from_millis(250);
@@ -77,35 +77,53 @@ impl Prospect {
     }
 }
 
-impl Servers {
-    /// Waits until a flush may be sent.
-    pub(crate) async fn place(&self, roster: &Arc<GroupConns>, stripe: &Stripe) -> Placement {
+/// Places one client's flushes.
+#[derive(Default)]
+pub(crate) struct Dispatcher {
+    /// Held while a flush chooses its seats and books their windows, so that two do not take the same room.
+    placing: Mutex<()>,
+}
+
+impl Dispatcher {
+    /// Waits until a flush may be sent to a group's `members`, which are by seat. `outliers` gives those that are far slower than the rest.
+    pub(crate) async fn place(
+        &self,
+        members: &[Arc<Peer>],
+        stripe: &Stripe,
+        outliers: impl Fn() -> Seats,
+    ) -> Placement {
         let (began, _timer) = (Instant::now(), timing::Stage::RecordWindow.begin());
         loop {
             let target = TARGET.mul_f64(1.0 + began.elapsed().div_duration_f64(AGING));
-            match self.try_place(roster, stripe, target) {
+            match self.try_place(members, stripe, target, &outliers) {
                 Ok(placement) => return placement,
-                Err(slowest) => _ = timeout(RECHECK, roster.peer(slowest).call_ended.notified()).await,
+                Err(slowest) => _ = timeout(RECHECK, members[slowest.index()].call_ended.notified()).await,
             }
         }
     }
 
     /// Fails with the slowest seat that has no room.
-    fn try_place(&self, roster: &GroupConns, stripe: &Stripe, target: Duration) -> Result<Placement, Seat> {
-        let _alone = self.placing().lock();
+    fn try_place(
+        &self,
+        members: &[Arc<Peer>],
+        stripe: &Stripe,
+        target: Duration,
+        outliers: impl Fn() -> Seats,
+    ) -> Result<Placement, Seat> {
+        let _alone = self.placing.lock();
         let (code, now) = (stripe.code, Instant::now());
-        let prospects = prospects(roster, stripe, now);
+        let prospects = prospects(members, stripe, now);
         let (seating, of) = (choose(code, &prospects), |seat: Seat| prospects[seat.index()]);
         let roomy: Seats = seating.filled().iter().filter(|&seat| of(seat).has_room(target)).collect();
         let mut crowded = seating.filled() - roomy;
         // With no spare seats, a record goes without its few far slower members: see `stragglers`.
         if code.spares() == 0 && (1..code.losses()).contains(&crowded.len()) {
-            crowded = crowded - roster.outliers(Threshold::TO_AVOID);
+            crowded = crowded - outliers();
         }
         if let Some(slowest) = crowded.iter().max_by_key(|&seat| of(seat).time) {
             return Err(slowest);
         }
-        let book = |seat| (seat, roster.peer(seat).window.book(stripe.sealed_len(seat), now));
+        let book = |seat: Seat| (seat, members[seat.index()].window.book(stripe.sealed_len(seat), now));
         let usual = median(roomy.iter().map(|seat| of(seat).time)).unwrap_or_default();
         let patience = PATIENCE_FACTOR * usual.max(TARGET);
         Ok(Placement { seating, bookings: roomy.iter().map(book).collect(), patience })
@@ -113,11 +131,11 @@ impl Servers {
 }
 
 /// By seat.
-fn prospects(roster: &GroupConns, stripe: &Stripe, now: Instant) -> Vec<Prospect> {
-    let loads = Vec::from_iter(stripe.code.seats().map(|seat| roster.peer(seat).window.load(now)));
+fn prospects(members: &[Arc<Peer>], stripe: &Stripe, now: Instant) -> Vec<Prospect> {
+    let loads = Vec::from_iter(stripe.code.seats().map(|seat| members[seat.index()].window.load(now)));
     let usual = median(loads.iter().filter_map(|load| load.seconds_per_byte)).unwrap_or_default();
     let bytes = stripe.range.len().div_ceil(stripe.code.k());
-    let readings = Vec::from_iter(stripe.code.seats().map(|seat| roster.peer(seat).reading(now)));
+    let readings = Vec::from_iter(stripe.code.seats().map(|seat| members[seat.index()].reading(now)));
     let cramping = cramping(&readings);
     let prospect = |(reading, load): (&Reading, Load)| Prospect {
         load,

@@ -20,6 +20,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 use transport::{Credential, Link, Relays, Service};
 
+use crate::dispatch::{Dispatcher, Placement};
 use crate::exposure::Exposure;
 use crate::flight::Tails;
 use crate::read_ahead::Memory;
@@ -153,8 +154,7 @@ struct Shared {
     /// Each write that has returned, but is not yet marked, holds a receiver.
     unfinished: watch::Sender<()>,
     tails: Tails,
-    /// Held while a flush chooses its seats and books their windows, so that two do not take the same room.
-    placing: Mutex<()>,
+    dispatcher: Dispatcher,
     exposure: Exposure,
     lull: Lull,
 }
@@ -267,7 +267,7 @@ impl Servers {
             watcher: Watcher::default(),
             unfinished: watch::Sender::new(()),
             tails: Tails::default(),
-            placing: Mutex::default(),
+            dispatcher: Dispatcher::default(),
             exposure: Exposure::default(),
             lull: Lull::default(),
         }))
@@ -304,8 +304,9 @@ impl Servers {
         &self.0.lull
     }
 
-    pub(crate) fn placing(&self) -> &Mutex<()> {
-        &self.0.placing
+    /// Waits until a flush may be sent.
+    pub(crate) async fn place(&self, roster: &GroupConns, stripe: &layout::Stripe) -> Placement {
+        self.0.dispatcher.place(&roster.members, stripe, || roster.outliers(Threshold::TO_AVOID)).await
     }
 
     pub(crate) fn tails(&self) -> &Tails {
