@@ -30,6 +30,8 @@ const TRIM_PERIOD: Duration = Duration::from_secs(10);
 const BUSY_TURNOVER: usize = 512 << 20;
 /// The heap grows by this much at a time. Its first step stays in small pages, so that an idle daemon stays small.
 const HEAP_STEP: i32 = 32 << 20;
+/// A longer block of zeros is a buffer for the largest possible request, and most of it is never used.
+const ZEROED_IN_PLACE_MAX: usize = 16 << 20;
 
 /// The bytes of the large blocks that have been allocated in this period.
 static TURNOVER: AtomicUsize = AtomicUsize::new(0);
@@ -57,6 +59,26 @@ fn noted(block: *mut u8, size: usize) -> *mut u8 {
     block
 }
 
+/// Zeroes a block without giving it memory. The C library would write to all that lies within the heap's last step.
+///
+/// # Safety
+/// `block` is null, or has just been allocated with this size, which is more than two pages.
+unsafe fn zero_by_unmapping(block: *mut u8, size: usize) -> *mut u8 {
+    if block.is_null() {
+        return block;
+    }
+    let page = rustix::param::page_size();
+    let head = block.addr().next_multiple_of(page) - block.addr();
+    let pages = (size - head) / page * page;
+    // SAFETY: all three parts lie in the block. The heap is private and anonymous, so pages that are dropped read as zeros.
+    unsafe {
+        let is_dropped = libc::madvise(block.add(head).cast(), pages, libc::MADV_DONTNEED) == 0;
+        block.write_bytes(0, if is_dropped { head } else { head + pages });
+        block.add(head + pages).write_bytes(0, size - head - pages);
+    }
+    block
+}
+
 fn heap_end() -> usize {
     // SAFETY: with an increment of zero it changes nothing, and makes no system call.
     unsafe { libc::sbrk(0).addr() }
@@ -78,10 +100,10 @@ unsafe impl GlobalAlloc for Allocator {
     unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
         // SAFETY: as above.
         unsafe {
-            if is_large(layout.size()) {
-                noted(System.alloc_zeroed(layout), layout.size())
-            } else {
-                MiMalloc.alloc_zeroed(layout)
+            match layout.size() {
+                size if !is_large(size) => MiMalloc.alloc_zeroed(layout),
+                size if size <= ZEROED_IN_PLACE_MAX => noted(System.alloc_zeroed(layout), size),
+                size => zero_by_unmapping(self.alloc(layout), size),
             }
         }
     }
@@ -147,6 +169,14 @@ pub(crate) fn trim_periodically(host: &Host) {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_block_that_is_zeroed_by_unmapping_has_only_zeros_and_its_neighbours_keep_their_bytes() {
+        let (mut bytes, zeroed) = (vec![7_u8; 1 << 20], 13..900_001);
+        // SAFETY: the range lies in the vector, which nothing else uses.
+        unsafe { zero_by_unmapping(bytes[zeroed.clone()].as_mut_ptr(), zeroed.len()) };
+        assert!(bytes.iter().enumerate().all(|(at, &byte)| byte == if zeroed.contains(&at) { 0 } else { 7 }));
+    }
 
     #[test]
     fn a_block_keeps_its_bytes_as_it_moves_between_the_allocators() {
