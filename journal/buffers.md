@@ -10,6 +10,21 @@ The aim was 1.3 times the CPU of a bare probe, and 2.5 GiB/s from one mount on f
 `bench/ceiling/mount.py`: one mount, 21 or 29 servers and 8 ranks, **all on the same four virtual cores,** which were often compiling too. A run writes 2 GiB in calls of 1 MiB, encrypted, and the servers discard their logs. Runs with `--verify` keep the data and check every byte.
 The builds had no link-time optimisation. The CPU time of one build differs by a third between runs, and by a tenth when two run at once. So counts and shares of a profile say more than seconds do.
 
+## The result
+
+Before and after, at once on the same cores, at 16+4+8 with every byte checked. "After" also has the same day's [flow control](flow-control.md), so it does not isolate these changes.
+
+| | before | after |
+|---|---|---|
+| The mount's CPU-s/GiB | 2.72; 2.55; 2.61 | 2.12; 1.93; 1.94 |
+| Its page faults for each MiB | 131; 79; 84 | 8; 10; 6 |
+| Its peak, MiB | 336; 435; 421 | 450; 494; 362 |
+| The servers' CPU-s/GiB | 5.12; 5.14; 5.27 | 4.60; 4.55; 4.85 |
+| 128 ranks at 16+4, in turn: writes that went through temporary files, of 4,096 | 1,816; 1,742; 1,497 | 0; 0; 0 |
+| and the mount's CPU-s/GiB then | 2.72; 2.47; 3.04 | 2.14; 2.08; **4.65** |
+
+In that last run the mount grew to 2.1 GiB, and took 70 faults for each MiB. With only the encoder and the heap changed, two runs in turn gave 1.87 and 1.73 against 1.87 and 2.07.
+
 ## The passes over a byte
 
 | | before | now |
@@ -43,6 +58,8 @@ The C library's heap gave memory back every ten seconds, and whenever 128 MiB we
 
 These runs are so short that most of the remaining faults are first touches, in each server's first 32 MiB too. In the runs marked "once", the kernel probably had no huge pages to give. Where huge pages are set to `always`, a daemon refuses them all, and only the change to trimming acts.
 
+**A mistake:** with steps of 32 MiB, `calloc` cleared the readers' four buffers of 16 MiB, which had stayed untouched before. An idle mount grew from 60 MiB to 110, and the peaks on this page include that. Such blocks are now zeroed by dropping their pages.
+
 One core, in CPU-s/GiB, with small pages and with huge ones: a copy into cold memory takes 0.057 and 0.046, and scattered into fragments 0.075 and 0.057. The cipher takes 0.10 from cold memory with either, and 0.06 from the cache.
 Prefetching saved at most 0.01. Stores that bypass the cache took 0.032 with huge pages, but the checksum and parity would then need a second, warm copy. So **all our passes together cost about a third of a second on an idle machine,** and less than that is left to gain there.
 
@@ -58,6 +75,10 @@ The idea was that a write would test one word, and skip the hooks for mappings, 
 | Sending | 23% |
 
 So skipping every hook would save a twentieth, and each feature would have to end the state correctly. Only fewer wake-ups would matter: FUSE over `io_uring`, which this kernel has switched off, or streams in the preload library.
+
+## Left as it was: the number of threads
+
+Beside the default of two, a mount with `--threads 1` took 0.84 to 0.91 of the CPU, but wrote 0.72 to 0.80 as fast, and its servers spent 1.15 to 1.54 times as much. With `--threads 4` it took 0.86 to 1.01, and got more of the shared cores. Only separate machines can choose among those.
 
 ## What stands in the way
 

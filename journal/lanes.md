@@ -105,9 +105,11 @@ Like builds then ran at once on the same cores (`bench/ceiling/mount.py --togeth
 |---|---|
 | With lanes, over the same build with `--threads 1` | 1.07; 1.01; 1.00; 1.02 |
 | With lanes, over `651906b3` | 1.08; 1.00; 1.08; 1.06; 1.02 |
+| The same a day's changes later, with those below | 1.06; 1.12; 1.10; 0.95; 1.12 |
 
 **Wrong guess: that the state lock was the cause.** The profiles of the run with 1.02 differ in many small things: the lock and the boxes 0.6%, the stages' histograms 0.4%, combining checksums 0.3%, and reading the process's CPU clock 0.3%.
-An idle server no longer reads that clock. Two other changes win time back for such calls: a scan of an empty span of the tables allocates nothing, and [the watchdog is no longer woken](watchdog.md#measured) by each request.
+An idle server no longer reads that clock. Two other changes should help such calls: a scan of an empty span of the tables allocates nothing, and [the watchdog is no longer woken](watchdog.md#measured) by each request.
+**The last row shows no gain, so the aim of 1.05 is missed.** The extra time is in user space, spread over every layer of a request, and no function adds more than 0.4%.
 
 ## What stands in the way
 

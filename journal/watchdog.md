@@ -40,7 +40,7 @@ Five servers and two mounts on one machine, with a load average of about 80, thr
 An idle watchdog has 1.8 MiB of memory of its own.
 
 It used to sleep in a `poll` of the FUSE connection, in order to see an unmount. But the kernel wakes every poller of `/dev/fuse` for every request, whatever events it has asked for. During a checkpoint in calls of 8 KiB, the watchdog took 3.4% of a client machine,
-and each caller paid for the wake-up. It now sleeps on the daemon's pipe alone, and tests the connection at each look.
+and each caller paid for the wake-up. It now sleeps on the daemon's pipe alone, and tests the connection at each look. Over 65,536 writes it was woken 38 times, against 37,174.
 
 ## What is left
 
