@@ -26,6 +26,8 @@ Finding = tuple[str, str, Entry]
 #: How far beyond its last write a stream may have claimed, by the manual.
 CLAIM_REACH = 64 << 20
 PAGE = 4096
+#: A lease lasts 15 s from its last renewal, which may have come some seconds before the fault.
+SHORTEST_LAPSE = 10
 PROMISES = {
     "W1": "every byte that is read comes from a write to that place",
     "W2": "a returned write never reads as zeros or older bytes, and no flush lands over a later change",
@@ -247,11 +249,13 @@ class File:
             # As on any Linux file system, it reports a loss in any file that no `syncfs` has reported yet.
             if not self.faults_of(call["node"], -inf, call["t1"]):
                 yield "W6", "EIO from syncfs on a node that never failed", call
-        elif not (error == "EIO" and op != "size" and any(self.was_taken_over(call, it) for it in own)):
+        elif not (error == "EIO" and op != "size" and any(self.lost_its_hold(call, it) for it in own)):
             yield "W6", f"{error} from {op}, though its node is sound or nobody has taken the file over", call
 
-    def was_taken_over(self, call: Entry, fault: Entry) -> bool:
-        """Whether another node opened the file for writing or truncated it after the caller's node fell silent."""
+    def lost_its_hold(self, call: Entry, fault: Entry) -> bool:
+        """Whether the descriptor's lock lapsed, or another node opened the file for writing or truncated it meanwhile."""
+        if fault["t"] - fault["t0"] > SHORTEST_LAPSE and any(it["op"] == "lock" for it in self.by_fd[call["fd"]]):
+            return True
         rivals = [it for it in self.calls if it["node"] != call["node"] and it["t0"] < call["t1"]]
         return any(it["t1"] > fault["t0"] and (it.get("writable") or it["op"] == "truncate") for it in rivals)
 
