@@ -87,7 +87,7 @@ class Checkpoint:
     def start(self, role: str, node: str, **orders: Any) -> Program:
         name, record, seed = f"{role}{next(_NUMBERS)}", str(self.options.record), self.dice.getrandbits(32)
         whole = Orders(role, name, node, self.number, self.path(node), record, self._board_path, seed, **orders)
-        is_direct = self.options.preload and role == "reader" and self.dice.random() < 0.5
+        is_direct = self.options.preload and role in ("rank", "reader") and self.dice.random() < 0.5
         return Program(self.site, whole, [BIN, "run", "--"] if is_direct else [])
 
     def take_tags(self, count: int) -> list[int]:
@@ -129,6 +129,8 @@ class Checkpoint:
         all_succeed([self.start("reader", node, start=start, end=end, **orders) for node, start, end in slabs])
 
     def publish(self, nodes: list[str]) -> None:
+        if self.dice.random() < 0.3:  # A rerun that gets no further than this must not hide a loss.
+            self.start("prepare", self.dice.choice(nodes), end=self.size, habits=["size"]).succeeds()
         self.start("publisher", self.dice.choice(nodes), habits=["rename", "link", "fsync"]).succeeds()
 
     def rerun(self, nodes: list[str], style: str) -> None:
@@ -237,17 +239,18 @@ def main() -> int:
     parser.add_argument("--servers", type=int, default=9)
     parser.add_argument("--code", default="4+2+1")
     parser.add_argument("--mounts", type=int, default=3)
+    parser.add_argument("--synchronous", type=int, default=0, help="how many of the mounts lack --write-behind")
     parser.add_argument("--mib", type=int, default=48, help="the largest file")
     parser.add_argument("--mishaps", nargs="+", choices=MISHAPS, default=MISHAPS)
     parser.add_argument("--faults", nargs="*", choices=SERVER_FAULTS, default=SERVER_FAULTS, help="of servers")
     parser.add_argument("--meddling", nargs="+", choices=MEDDLING, default=list(MEDDLING))
-    parser.add_argument("--trust-clocks", action="store_true", help="on the mounts")
-    parser.add_argument("--preload", action="store_true", help="half of the readers use `stripeline run`")
+    parser.add_argument("--mount-flags", nargs="*", default=[], help="without their dashes, such as trust-clocks")
+    parser.add_argument("--preload", action="store_true", help="half of the ranks and readers use `stripeline run`")
     parser.add_argument("--record", type=Path, default=Path(SCRATCH, "record"), help="a new directory")
     options = parser.parse_args()
     options.record.mkdir(parents=True)
-    flags = ["--write-behind", *["--trust-clocks"] * options.trust_clocks]
-    site = Site(options.record, options.servers, options.code, options.mounts, flags)
+    flags = ["--write-behind", *(f"--{flag}" for flag in options.mount_flags)]
+    site = Site(options.record, options.servers, options.code, options.mounts, flags, options.synchronous)
     dice, is_over = random.Random(options.seed), False
 
     def hit_servers(dice: random.Random) -> None:

@@ -211,7 +211,7 @@ class Client:
         elif habit == "link":
             self.link(f"link.{self.orders.name}.{self._calls}")
         elif habit == "fsync":
-            with self.opened(os.O_RDONLY) as unwritten:
+            with self.opened(self.dice.choice([os.O_RDONLY, os.O_RDWR])) as unwritten:
                 self.fsync(unwritten, "vouch")
         elif habit == "rename":
             self._rename_alias()

@@ -18,7 +18,8 @@ _TABLES = itertools.count()
 
 
 class Site:
-    def __init__(self, record: Path, servers: int, code: str, mounts: int, flags: list[str]) -> None:
+    def __init__(self, record: Path, servers: int, code: str, mounts: int, flags: list[str], synchronous: int = 0) -> None:
+        """The last `synchronous` mounts lack `--write-behind`."""
         self._events = (record / "events").open("a", buffering=1)
         self.data, self.parities, self.spares = [*map(int, code.split("+")), 0][:3]
         self.flags = flags
@@ -26,6 +27,7 @@ class Site:
         self.servers_turn = threading.Lock()
         self.cluster: Any = Cluster(servers, code, 120, 0, lambda **it: self.note("exit", **it))
         self.nodes = [f"f{number}" for number in range(mounts)]
+        self.synchronous = self.nodes[mounts - synchronous :]
         for node in self.nodes:
             self.mount(node)
 
@@ -33,7 +35,8 @@ class Site:
         self._events.write(json.dumps({"op": op, "t": time.monotonic(), **fields}) + "\n")
 
     def mount(self, node: str) -> None:
-        self.cluster.mount(int(node[1:]), *self.flags)
+        flags = [it for it in self.flags if it != "--write-behind" or node not in self.synchronous]
+        self.cluster.mount(int(node[1:]), *flags)
 
     def directory(self, node: str) -> str:
         return f"{self.cluster.root}/mnt{node[1:]}"
