@@ -19,11 +19,11 @@ Three first guesses were too strict, and the manual allows what they flagged:
 
 | | Finding | Seen by | State |
 |---|---|---|---|
-| 1 | A node was cut off with buffered bytes, and a rerun rewrote the file and synced. From then on, that node alone gave `EIO` for reads, `fstat`, writes and every `close` of the sound file. | The check, in five of its first six runs with pauses or cuts | Fixed |
-| 2 | After a writer's death, any truncate that left the lost run in place, even to the same size, let a rename or link publish the file. Reads still gave `EIO`. | The check, then by hand | STATE2 |
-| 3 | `fsync` of a writable descriptor that had not written hid a loss. | By hand | Fixed, on a node that has not written the file |
-| 4 | A mount without `--write-behind` renamed, linked and synced a file with a loss. | By hand | Fixed |
-| 5 | If the servers are away for longer than `--deadline`, a live mount drops its buffers, even with no call waiting. The bytes give `EIO` for good, though no node died. | By hand | STATE5 |
+| 1 | A node was cut off with buffered bytes, and a rerun rewrote the file and synced. From then on, that node alone gave `EIO` for reads, `fstat`, writes and every `close` of the sound file. | The check, in all of its first six runs with pauses or cuts | Fixed |
+| 2 | After a writer's death, any truncate that left the lost run in place, even to the same size, let a rename or link publish the file. Reads still gave `EIO`. | The check, in four runs, then by hand | A fix passed the nine cases by hand. The check has not yet run on it. |
+| 3 | `fsync` of a writable descriptor that had not written hid a loss. | By hand | Fixed on a node that has not written the file. On one that has, only a read-only descriptor reports the loss, and the judge follows that. |
+| 4 | A mount without `--write-behind` renamed, linked and synced a file with a loss. | By hand | Changed; one run of the check with such a mount passed |
+| 5 | If the servers are away for longer than `--deadline`, a live mount drops its buffers, even with no call waiting. The bytes give `EIO` for good, though no node died. | By hand | Open. It gives an error, never wrong bytes. |
 | 6 | A program that opens a file after its writer's death and takes an `fcntl` write lock reads the lost bytes as zeros, even if it never writes. | By hand | Deliberate, for MPI-IO's data sieving, and in the manual. It is an exception to "never zeros". |
 | 7 | The first read, rename or `fsck` of each file with a dead claim waits 4 s on each node, however long ago the writer died. | By hand | Costs only time; not tried again |
 
@@ -31,9 +31,11 @@ The check never saw zeros, older bytes, garbage, a wrong size, or a flush over a
 
 ## What was tried
 
-The runs took about 80 minutes of wall time on three busy cores, over six builds. Codes were 4+2+1, 8+3+4 and 8+2+4.
+The testing took 80 minutes on three busy cores, over seven builds. Codes were 4+2+1, 8+3+4 and 8+2+4.
 
-RUNS
+Thirteen long runs of the check, of 1.5 to 7 minutes each, recorded over 530,000 calls and 370 faults. About 2,700 writes returned on a node that was cut off, so they really were buffered.
+Four runs were clean. The other nine broke rules by findings 1 and 2, or by the first guesses above, as far as their witnesses were traced. One of those also lacked the preload library, so half of its readers did not start.
+**No long run has been made on a build with all the fixes.**
 
 By hand, with every byte compared:
 
@@ -45,10 +47,10 @@ By hand, with every byte compared:
 | 2,700 random calls of 20 kinds on three mounts against an exact model, with and without trusted clocks | No difference |
 | A quota, even disks and uneven disks, filled by one or six ranks in three call sizes | The write fails, and every accepted byte reads back |
 | MPI-IO, independent and collective, and HDF5, under OMPIO and ROMIO: the mount is killed, and five ranks rerun what four began | All eight end with a sound file. Only three had lost bytes, none of them HDF5's. |
-| 25 rounds of writes around down servers, and then M servers dead, wiped or put back in time together | Every byte reads back, and health returns |
+| 23 rounds of writes around down servers, and then M servers dead, wiped or put back in time together | Every byte reads back, and health returns |
 | 226 changes to files in the read cache, also while the reader's mount is paused or cut off | No stale byte |
 
-The other promise check ran on the defaults too. OLD
+The other promise check ran on the defaults too. `network` and `cached` passed, and `names` broke only P19, by the known [D17](bugs/D17-unkillable-waits.md). That was before the later changes to reads and to the leader.
 
 ## What was not tried
 

@@ -129,7 +129,8 @@ class Checkpoint:
         all_succeed([self.start("reader", node, start=start, end=end, **orders) for node, start, end in slabs])
 
     def publish(self, nodes: list[str]) -> None:
-        if self.dice.random() < 0.3:  # A rerun that gets no further than this must not hide a loss.
+        # A rerun that gets no further than setting the size must not hide a loss.
+        if self.dice.random() < 0.3 and "resizes" in self.options.meddling:
             self.start("prepare", self.dice.choice(nodes), end=self.size, habits=["size"]).succeeds()
         self.start("publisher", self.dice.choice(nodes), habits=["rename", "link", "fsync"]).succeeds()
 

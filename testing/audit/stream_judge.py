@@ -115,10 +115,15 @@ class File:
         self.changes = Changes(self.writes + self.truncates)
         self.shown = Changes(Change(a, b, tag, it) for it in calls for a, b, tag in it.get("runs", []))
         self.syncs = {fd: [it for it in own if it["op"] in ("fsync", "close")] for fd, own in self.by_fd.items()}
-        self.vouches = [it for it in calls if it["op"] == "vouch" and it["ok"]]
+        self.vouches = [it for it in calls if it["op"] == "vouch" and it["ok"] and not self._is_writers_sync(it)]
         for write in self.writes:
             write.saved = self._saved(write, syncfs)
         self.claims = list(self._claims(reruns))
+
+    def _is_writers_sync(self, call: Entry) -> bool:
+        """On a node that has written the file, `fsync` of a writable descriptor speaks only for that node's writes."""
+        has_written = any(it.call["node"] == call["node"] and it.t0 < call["t1"] for it in self.writes)
+        return has_written and bool(self.by_fd[call["fd"]][0].get("writable"))
 
     def faults_of(self, node: str, t0: float, t1: float) -> list[Entry]:
         return [it for it in self.faults if node in it["nodes"] and it["t0"] < t1 and t0 < it["t"]]
