@@ -43,6 +43,8 @@ On 16 real mounts of 16 ranks, two runs each. These counts are the gain of the s
 | `ftruncate` by every rank: requests; segments | 25, 25; 1,083, 940 | 11, 10; 555, 539 |
 | `O_TRUNC` by every rank | 96, 90; 2,188, 1,954 | 45, 51; 1,199, 1,414 |
 
+With 32 mounts and 24 servers at 16+4, all on four cores, the 512 ranks took 2.9 s to open one file with `O_TRUNC`, and 2.1 s for a file each. No other step of that job took over 1 s. That is one run.
+
 At full size, one run each, in seconds until all had opened. **The second run had 32 servers in place of 128,** and other changes too, so only the rows that the leader bounds compare. It was made before the last row of the first table.
 
 | | before | after | bar | bound by, after |
@@ -74,4 +76,5 @@ though more votes had come. It now counts those, and 80 seeds pass.
 - **A file for each rank costs three requests in a row,** under the directory's lock: its mode, the name, the create. Only a delegation removes those.
 - **A shared open is 11 to 35 requests for each mount,** most when the mount loses the race to create the file, and so has no lease on the directory.
 - **Ranks that write at once reach their truncates in several waves,** and each wave measures the file and cuts it.
+- The open that measures nothing has not been timed. Its test of a reader beside such opens also passes if the reply is not counted as an invalidation, so that rule rests on reading.
 - A job's start still commits an open for each mount and file, and `ls -l` still measures each open file by itself.
