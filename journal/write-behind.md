@@ -1,6 +1,6 @@
 # Writing streams behind claims
 
-`claims.md` has the rules and their models. This note is about how they were built, what that gained, and what is still missing. The switch is `--write-behind`, or `Options::write_behind`.
+`claims.md` has the rules and their models, and [claims-in-use.md](claims-in-use.md) what other nodes and real programs needed. This note is about how they were built, what that gained, and what is still missing. The switch is `--write-behind`, or `Options::write_behind`.
 
 ## The problem
 
@@ -43,9 +43,9 @@ So up to 16 are made at once, and each carries an *anchor*: the stream's frontie
 ### A new buffer, which only appends
 
 The permits' buffer merges overlapping runs, lays them over reads, tracks the size and caches windows, in 2,000 lines. A stream needs none of that.
-It accepts a write only at its frontier, so no byte is ever accepted twice, and it is flushed at most once with no further rule. The node's own reads, `stat`s and synchronous writes go to the servers, and are ordered against its claims exactly as another node's are.
+It accepts a write only at its frontier, so no byte is ever accepted twice, and it is flushed at most once with no further rule. The node's own reads, `stat`s and synchronous writes all go to the servers, and are ordered against its claims exactly as another node's are.
 
-The price is that a program which reads back or `fstat`s after each write ends its stream each time. A stream that has accepted fewer than four writes doubles the number of synchronous writes before the next attempt, up to 64.
+The price is that a program which reads back after each write ends its stream each time. A stream that has accepted fewer than four writes doubles the number of synchronous writes before the next attempt, up to 64.
 The back-off counts writes and not bytes. In bytes, a few `stat`s at a job's start would have condemned a rank with 8 KiB calls to thousands of synchronous ones.
 
 Any notice beyond the frontier ends the whole stream, which then claims again. Cutting the rival's bytes out of the claim would save two round trips in a rare case, and the neighbour could not claim until the rest was released anyway.
@@ -82,13 +82,12 @@ So both stay until a write or a cut covers them: two rows for each chunk that a 
 
 ## What is missing
 
-- **Renames and links** are checked by the client, and only if it has the switch. That costs a lookup, and a survey if the file's writers have not all reported. The files in a renamed directory are not checked. The service should refuse the move instead, as it does for permits.
+- **The files in a renamed directory** are not checked for lost claims.
+- **A flush gives up at the mount's deadline,** 5 minutes by default, even if no call waits for it. So a longer outage of the servers loses the buffer of a live node. The bytes then give `EIO`.
+- **A reader waits 4 s for each lost claim** that it meets first, however long ago the holder died. Only a rerun waits just once.
 - **Room** is checked only by the core, which wants four times what its open claims could take. A flush gets no headroom.
 - **A frozen machine** notices a rival's record, intent or cut at its `fsync`, but not a bar whose cut is yet to come.
-- **A rerun that reads first,** as data sieving does, gets `EIO`. A large call has no claim of its own bytes, and overwrites take two rounds as before.
-- **A rerun releases only what follows its first 64 runs on each node, and its furthest.** A node without the switch releases nothing, and nor does a process that writes directly.
-- **`stripeline run` and the C API** see buffered bytes, but their direct writes are synchronous.
-- **The simulator's random seeds** write no streams. Six staged scenes catch the sabotage switches, and the node's tests have a random one with serial calls.
-- **A lookup measures the file,** and so recalls the claims past its end. Ranks that open late wait for the last rank's flushes.
+- **A rerun that reads first with no lock** gets `EIO`. Overwrites take two rounds as before.
+- **A rerun releases only what follows its first 64 runs on each node, and its furthest.** A process that writes directly releases nothing.
 - **Each record takes fresh memory from the heap,** so a short burst pays a page fault for every page of its window. Reusing the buffers has not been tried.
 - **A claim is always narrow,** so with m members of the core down a stream waits 10 s and then writes through.

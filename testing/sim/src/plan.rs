@@ -107,7 +107,7 @@ pub struct Plan {
 }
 
 impl Plan {
-    /// Any plan at all.
+    /// Any plan in which no client writes behind.
     pub fn draw(dice: &Dice) -> Self {
         let codes = match dice.word() as f64 / u64::MAX as f64 {
             ..WIDE_SHARE => Some(&WIDE_CODES[..]),

@@ -49,6 +49,8 @@ pub(super) struct Watch {
     pub standing: OnceLock<Arc<Standing>>,
     /// That of its opener's run, if it is open for writing and the opener is in a Slurm job.
     pub run: OnceLock<Arc<super::job_runs::RunStanding>>,
+    /// The lost bytes for which it has been given zeros: see [`Handle::read_for_sieving`].
+    pub read_as_zeros: parking_lot::Mutex<Vec<std::ops::Range<u64>>>,
     pub doubted_cuts: parking_lot::Mutex<super::cut_stores::DoubtedCuts>,
 }
 
@@ -239,9 +241,19 @@ impl Handle {
     fn new(client: &Client, id: FileId, (descriptor, file, buffer): (Descriptor, File, Arc<Buffer>)) -> Self {
         let user = client.credentials().uid;
         let (session, opened) = (client.session().clone(), buffer.losses(|losses| losses.sample()));
-        let (standing, run, doubted_cuts) = Default::default();
-        let watch =
-            Arc::new(Watch { session, id, descriptor, user, buffer, opened, standing, run, doubted_cuts });
+        let (standing, run, read_as_zeros, doubted_cuts) = Default::default();
+        let watch = Arc::new(Watch {
+            session,
+            id,
+            descriptor,
+            user,
+            buffer,
+            opened,
+            standing,
+            run,
+            read_as_zeros,
+            doubted_cuts,
+        });
         let file = file.guarded(watch.clone()).for_user(user);
         let (only_owner, pattern) = Default::default();
         Self(Arc::new(Opened { client: client.clone(), file, watch, only_owner, pattern }))

@@ -71,12 +71,13 @@ impl Holdings {
         self.held.iter().any(|&(_, through)| through == descriptor)
     }
 
-    /// Whether one `fcntl` write lock that was taken through this descriptor covers these bytes, of which there must be some.
-    pub fn is_write_locked(&self, descriptor: Descriptor, bytes: &std::ops::Range<u64>) -> bool {
+    /// Whether this descriptor has an `fcntl` write lock that covers these bytes, and does not run to the end of the file.
+    pub fn has_write_lock_on(&self, descriptor: Descriptor, bytes: &RangeInclusive<u64>) -> bool {
         self.held.iter().any(|(lock, through)| {
             (*through, lock.family, lock.mode) == (descriptor, LockFamily::Range, LockMode::Exclusive)
-                && lock.range.contains(&bytes.start)
-                && lock.range.contains(&(bytes.end - 1))
+                && lock.range.contains(bytes.start())
+                && lock.range.contains(bytes.end())
+                && *lock.range.end() < layout::MAX_FILE_SIZE
         })
     }
 

@@ -7,11 +7,15 @@
 //! This gives something up. If the rerun stops short of where the dead holder had got, the rest of that stream's lost bytes
 //! become a hole, though they held writes that had returned.
 
+use std::iter::successors;
 use std::ops::Range;
 
 use futures::future::{join_all, try_join_all};
+use futures::{StreamExt, TryStreamExt, stream};
+use layout::MAX_FILE_SIZE;
 use protocol::claim::CHUNKS_AHEAD_MAX;
 use protocol::{FencingToken, GroupId, Header, Sabotage, sabotaged};
+use tokio::time::Instant;
 
 use super::File;
 use crate::read::{self, Coverage, ReadOptions};
@@ -48,19 +52,21 @@ impl File {
     }
 
     async fn end_lost_stream(&self, run_end: u64, opened_with: FencingToken) -> Result<()> {
-        let (servers, mut attempts) = (self.servers(), Attempts::default());
-        let outwait_holders = async {
-            loop {
-                let leftovers = self.leftovers_from(run_end, opened_with).await?;
-                let are_lost = join_all(leftovers.iter().map(|it| servers.recall(it.group, &it.claim))).await;
-                if are_lost.into_iter().all(|is_lost| is_lost) {
-                    return Ok::<_, Error>(leftovers);
-                }
-                attempts.pause(servers).await;
+        let (servers, mut attempts, mut deadline) = (self.servers(), Attempts::default(), None);
+        let leftovers = loop {
+            let leftovers = self.leftovers_from(run_end, opened_with).await?;
+            let are_lost = join_all(leftovers.iter().map(|it| servers.recall(it.group, &it.claim))).await;
+            if are_lost.into_iter().all(|is_lost| is_lost) {
+                break leftovers;
             }
+            // Each look has a deadline of its own. This one is for the holders.
+            if Instant::now() > *deadline.get_or_insert(Instant::now() + servers.options().deadline) {
+                return Err(Error::Unavailable);
+            }
+            attempts.pause(servers).await;
         };
         // The furthest goes first, so that the next rerun finds the rest if this one dies too.
-        for Leftover { group, claim, range } in servers.in_time(outwait_holders).await?.into_iter().rev() {
+        for Leftover { group, claim, range } in leftovers.into_iter().rev() {
             tracing::info!(file = %self.id(), chunk = claim.chunk(), ?range, "releasing a dead writer's claim");
             // The holder counts up from the bottom of the band.
             let number = || servers.host().random() as u32 | 1 << 31;
@@ -69,20 +75,21 @@ impl File {
         Ok(())
     }
 
-    /// Like [`Self::read_into`], but the lost bytes of claims with a token below `opened_with` are zeros, if `may_zero` allows
-    /// that for their file offsets. They stay lost for everybody else.
+    /// Like [`Self::read_into`], but the lost bytes of claims with a token below `opened_with` are zeros. It also returns their
+    /// file offsets. They stay lost for everybody else.
     pub async fn read_over_lost_claims(
         &self,
-        (offset, out): (u64, &mut [u8]),
+        offset: u64,
+        out: &mut [u8],
         opened_with: FencingToken,
-        may_zero: impl Fn(&Range<u64>) -> bool,
-    ) -> Result<usize> {
+    ) -> Result<(usize, Vec<Range<u64>>)> {
+        let mut zeroed = Vec::new();
         let in_out = |range: &Range<u64>| (range.start - offset) as usize..(range.end - offset) as usize;
         // The nearest is last, so that the end of the file is met in order.
         let mut unread = Vec::from_iter(std::iter::once(offset..offset + out.len() as u64));
         while let Some(part) = unread.pop() {
             let byte = match self.read_from_servers(part.start, &mut out[in_out(&part)]).await {
-                Ok(read) if read < in_out(&part).len() => return Ok(in_out(&part).start + read),
+                Ok(read) if read < in_out(&part).len() => return Ok((in_out(&part).start + read, zeroed)),
                 Ok(_) => continue,
                 Err(Error::ClaimLost(byte)) => byte,
                 Err(error) => return Err(error),
@@ -94,17 +101,28 @@ impl File {
             };
             let lost = byte..claim.chunk() + u64::from(range.end);
             let group = self.layout().piece_at(byte).group;
-            if !is_earlier(&claim, opened_with)
-                || !may_zero(&lost)
-                || !self.servers().recall(group, &claim).await
-            {
+            if !is_earlier(&claim, opened_with) || !self.servers().recall(group, &claim).await {
                 return Err(Error::ClaimLost(byte));
             }
             out[in_out(&lost)].fill(0);
+            zeroed.push(lost.clone());
             unread
                 .extend([lost.end..part.end, part.start..lost.start].into_iter().filter(|it| !it.is_empty()));
         }
-        Ok(out.len())
+        Ok((out.len(), zeroed))
+    }
+
+    /// Fails if any of the bytes that [`Self::read_over_lost_claims`] has named is still lost.
+    pub async fn check_rewritten(&self, zeroed: &[Range<u64>], opened_with: FencingToken) -> Result<()> {
+        let check = |range: Range<u64>| async move {
+            let claimed = self.look_for_claims(range).await?.claimed;
+            match claimed.iter().find(|source| is_earlier(&source.header, opened_with)) {
+                Some(lost) => Err(Error::ClaimLost(lost.header.chunk() + u64::from(lost.spans[0].start))),
+                None => Ok(()),
+            }
+        };
+        let checks = Vec::from_iter(zeroed.iter().cloned().map(check));
+        stream::iter(checks).buffer_unordered(super::PIPELINE).try_collect().await
     }
 
     /// The open bytes of the claim that is on top at the start of `range`, as far as they go on within the range.
@@ -120,7 +138,7 @@ impl File {
     /// The open bytes that follow `offset` with no gap. After a hole, it also finds the claims that the hole shows to be empty.
     async fn leftovers_from(&self, mut offset: u64, opened_with: FencingToken) -> Result<Vec<Leftover>> {
         let (mut leftovers, mut hole, mut chunks_left) = (Vec::new(), None, CHUNKS_AHEAD_MAX);
-        while offset < layout::MAX_FILE_SIZE {
+        while offset < MAX_FILE_SIZE {
             let first_byte = self.look_for_claims(offset..offset + 1).await?;
             // Another rank of this run may have claimed ahead here, which shows that the bytes were a hole.
             let Some(claim) = first_byte
@@ -129,11 +147,22 @@ impl File {
                 .map(|source| source.header.clone())
                 .filter(|it| is_earlier(it, opened_with))
             else {
-                if first_byte.records > 0 || chunks_left == 0 {
+                if first_byte.records > 0 {
                     break;
                 }
+                // The later chunks are looked at all at once, because nearly always each of them begins with a hole too.
+                let next =
+                    |&start: &u64| Some(self.layout().chunk_at(start).end).filter(|&it| it < MAX_FILE_SIZE);
+                let starts = Vec::from_iter(successors(Some(offset), next).take(chunks_left + 1));
+                let looks =
+                    try_join_all(starts[1..].iter().map(|&start| self.look_for_claims(start..start + 1)))
+                        .await?;
+                let is_no_hole = |look: &Coverage| {
+                    look.records > 0 || look.claimed.iter().any(|it| is_earlier(&it.header, opened_with))
+                };
+                let Some(holes) = looks.iter().position(is_no_hole) else { break };
                 (hole, offset, chunks_left) =
-                    (Some(offset), self.layout().chunk_at(offset).end, chunks_left - 1);
+                    (Some(starts[holes]), starts[holes + 1], chunks_left - holes - 1);
                 continue;
             };
             let may_release = claim

@@ -110,6 +110,7 @@ fn truncate(edit: &mut Edit, file: &Node, call: &SetAttributes, size: u64) -> Re
     let generation = cluster::truncate(edit.tables, call.id, call.bar, size)??;
     let knows_writers = !writers::may_be_forgotten(edit.tables, file)?;
     super::allocation::note_cut(edit.tables, call.id, size, knows_writers)?;
+    super::claims::note_cut(edit.tables, call.id, size, sizes::reported(edit.tables, call.id)?.is_some())?;
     if edit.keeps_sizes && knows_writers {
         sizes::begin(edit.tables, call.id, Reach { generation, end: size })?;
     }

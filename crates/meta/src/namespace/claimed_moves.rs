@@ -10,7 +10,7 @@ use engine::{Error, Tables};
 use protocol::namespace::{LeaseId, Rename, RenameMode};
 use protocol::{FileId, Sabotage, sabotaged};
 
-use super::claims::{are_taken, is_in_use};
+use super::claims::{are_taken, is_in_use, was_cut_with_claims};
 use super::schema::INODES;
 use super::{entries, sizes, writers};
 
@@ -42,6 +42,7 @@ pub fn may_be_open(tables: &Tables, file: FileId, own: Option<LeaseId>) -> Resul
         return Ok(false);
     }
     Ok(sizes::reported(tables, file)?.is_none()
+        || was_cut_with_claims(tables, file)?
         || writers::has_lapsed_writer(tables, file)?
         || writers::live_leases(tables, file)?.into_iter().any(|lease| Some(lease) != own))
 }

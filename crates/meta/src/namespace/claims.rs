@@ -9,6 +9,9 @@ const IS_IN_USE: Table<(), ()> = Table::new(204);
 const SYNCHRONOUS: Table<u64, ()> = Table::new(205);
 /// The files on which a live client has given up claims that it could not close.
 const ABANDONED: Table<u64, ()> = Table::new(206);
+/// The files that were truncated, but not emptied, while a writer had ended with no report. The truncate gives such a file a
+/// known size again, though that writer's claims may still be open below it.
+const CUT_WITH_CLAIMS: Table<u64, ()> = Table::new(207);
 
 pub fn is_in_use(tables: &Tables) -> Result<bool, Error> {
     Ok(tables.get(IS_IN_USE, &())?.is_some())
@@ -36,6 +39,20 @@ pub fn note_abandoned(tables: &mut Tables, file: FileId) {
 pub fn forget_abandoned(tables: &mut Tables, file: FileId) -> Result<(), Error> {
     if has_abandoned(tables, file)? {
         tables.delete(ABANDONED, &file.0);
+    }
+    Ok(())
+}
+
+pub fn was_cut_with_claims(tables: &Tables, file: FileId) -> Result<bool, Error> {
+    Ok(tables.get(CUT_WITH_CLAIMS, &file.0)?.is_some())
+}
+
+/// For a truncate to this size. A burial counts as one to nothing.
+pub fn note_cut(tables: &mut Tables, file: FileId, size: u64, have_all_reported: bool) -> Result<(), Error> {
+    if size == 0 && was_cut_with_claims(tables, file)? {
+        tables.delete(CUT_WITH_CLAIMS, &file.0);
+    } else if size > 0 && !have_all_reported && are_taken(tables, file)? {
+        tables.put(CUT_WITH_CLAIMS, &file.0, &());
     }
     Ok(())
 }

@@ -95,6 +95,7 @@ pub fn erase(tables: &mut Tables, id: FileId) -> Result<(), engine::Error> {
     super::runs::forget(tables, id)?;
     super::lost_buffers::forget(tables, id)?;
     super::claims::set_synchronous(tables, id, false)?;
+    super::claims::note_cut(tables, id, 0, true)?;
     super::unwanted_locks::forget(tables, id)?;
     super::takeovers::forget(tables, id)?;
     schema::count(tables, |counts| counts.live_inodes -= 1).map(drop)

@@ -10,11 +10,14 @@ use tokio::time::{sleep, timeout};
 use crate::cluster::{Cluster, Role};
 use crate::scenario::stage;
 use crate::traps::SECOND;
-use crate::{Failure, Plan, Report};
+use crate::{Failure, Plan, Report, simulate};
 
 /// The first write is synchronous. The second, up to [`FRONTIER`], is only in the holder's memory.
 const STORED: u64 = 64 << 10;
 const FRONTIER: u64 = STORED + 100;
+
+/// Later seeds run a drawn workload, which shows how often its judge notices the broken rule.
+const STAGED_SEEDS: u64 = 3;
 
 fn plan(dice: &Dice) -> Plan {
     let code = dice.pick(&["2+2", "3+2", "8+2"]);
@@ -26,12 +29,15 @@ fn plan(dice: &Dice) -> Plan {
 pub(crate) fn spring(rule: Sabotage, seed: u64) -> Option<Report> {
     macro_rules! at {
         ($trouble:expr) => {
-            stage(seed, Tracing::Off, plan, async |cluster: &_, _: &_| {
-                let mut scene = Scene::set(cluster).await;
-                let verdict = $trouble(&mut scene).await;
-                scene.clear().await;
-                verdict
-            })
+            match seed {
+                STAGED_SEEDS.. => simulate(seed, Tracing::Off, |dice| Plan::draw(dice).written_behind()),
+                _ => stage(seed, Tracing::Off, plan, async |cluster: &_, _: &_| {
+                    let mut scene = Scene::set(cluster).await;
+                    let verdict = $trouble(&mut scene).await;
+                    scene.clear().await;
+                    verdict
+                }),
+            }
         };
     }
     Some(match rule {
@@ -240,8 +246,9 @@ mod tests {
 
     #[test]
     fn each_trouble_passes_while_its_rule_holds() {
-        let reports =
-            Sabotage::ALL.iter().flat_map(|&rule| (0..3).filter_map(move |seed| spring(rule, seed)));
+        let reports = Sabotage::ALL
+            .iter()
+            .flat_map(|&rule| (0..STAGED_SEEDS).filter_map(move |seed| spring(rule, seed)));
         let outcomes = Vec::from_iter(reports.map(|report| report.outcome.map_err(|it| it.to_string())));
         assert_eq!(outcomes.len(), 15 * 3);
         assert_eq!(outcomes.into_iter().find_map(Result::err), None);

@@ -11,6 +11,7 @@ use checker::{Call, Event, Leeway, Outcome, Reservation};
 use client::namespace::Access;
 use client::{Error, Handle};
 use protocol::claim::CHUNKS_AHEAD_MAX;
+use protocol::watch::SERVER_TERM;
 use simhost::Dice;
 use tokio::time::sleep;
 
@@ -122,6 +123,12 @@ impl Worker {
                     _ => false,
                 })
             }
+            // A silent holder is waited for until its session ends, which is later than a short deadline.
+            (Error::Unavailable, Some(call)) if !self.workload.0.plan.is_patient() => {
+                let has_waited =
+                    self.workload.0.world.elapsed() - began >= self.workload.0.plan.deadline * 9 / 10;
+                has_waited && judge.may_await_a_holder(call, began)
+            }
             (Error::ClaimOvertaken(_), _) => {
                 self.file().is_some_and(|(_, file)| judge.may_be_overtaken(self.number, file))
             }
@@ -144,14 +151,16 @@ impl Worker {
         None
     }
 
-    /// A lone call's bytes must be written again. For the rest of a lost run, one byte must be enough.
+    /// A rerun makes the lost call again. If no call had this byte, writing it must be enough to end all that was claimed after it.
     fn rerun_end(&self, lost: u64) -> u64 {
         let ledger = &*self.workload.0.ledger.lock();
         let (judge, file) = (Judge { workload: &self.workload, ledger }, self.file().map(|(_, file)| file));
-        let is_lone =
-            |it: &Claimer| it.claimed_until == it.end && (it.is_buffered || !it.event.is_definite());
-        let lone = judge.events().filter_map(|it| judge.claimer(it)).filter(is_lone);
-        lone.filter(|it| Some(it.file) == file && it.offset <= lost).map(|it| it.end).fold(lost + 1, u64::max)
+        let may_be_lost = |it: &Claimer| it.is_buffered || !it.event.is_definite();
+        let calls = judge.events().filter_map(|it| judge.claimer(it)).filter(may_be_lost);
+        calls
+            .filter(|it| Some(it.file) == file && it.offset <= lost)
+            .map(|it| it.end)
+            .fold(lost + 1, u64::max)
     }
 
     async fn first_lost_byte(&self, mut end: u64) -> Option<u64> {
@@ -223,6 +232,32 @@ impl<'a> Judge<'a> {
                 && self.is_harmed(&claimer, until)
         };
         self.events().filter_map(|it| self.claimer(it)).any(may_hold_it) && !self.is_stored(file, byte, began)
+    }
+
+    /// Whether a call's file may have had the claims of a node that was silent during the call.
+    fn may_await_a_holder(&self, call: &Call, began: Duration) -> bool {
+        let is_its_file = |file: u64| match call {
+            Call::Create { name, .. } | Call::Rename { from: name, .. } => {
+                opens_of(&self.ledger.history, name, began).iter().any(|it| it.outcome == Outcome::File(file))
+            }
+            Call::Write { file: its, .. }
+            | Call::Read { file: its, .. }
+            | Call::Sync { file: its }
+            | Call::Stat { file: its }
+            | Call::Truncate { file: its, .. }
+            | Call::Allocate { file: its, .. } => *its == file,
+            Call::Lookup { .. } | Call::Unlink { .. } => false,
+        };
+        let is_silent = |client: u32| {
+            let machine = Target::Client(self.ledger.clients[client as usize].clone());
+            let has_just_died = |death| Duration::from_nanos(death) + SERVER_TERM >= began;
+            self.ledger.death_of(client).is_some_and(has_just_died)
+                || self.workload.excuses().was_disturbed(&machine, began..Duration::MAX)
+        };
+        self.events().filter_map(|it| self.claimer(it)).any(|it| {
+            let is_open = self.own_sync(&it).is_none_or(|sync| Duration::from_nanos(sync.end) >= began);
+            is_its_file(it.file) && is_open && is_silent(it.event.client)
+        })
     }
 
     /// Whether a client may be told that it was frozen beneath another's change.

@@ -17,6 +17,7 @@
 //! | `syncs.rs` | Stores a stream's writes for another descriptor's `fsync` |
 //! | `task.rs` | Claims ahead, flushes, and ends the stream |
 //! | `losses.rs` | Says who must hear of a claim that could not be closed |
+//! | `others.rs` | Deals with other writers' claims, in a sync or a rerun |
 //!
 //! Invariants:
 //!
@@ -29,20 +30,19 @@
 mod backlog;
 mod losses;
 pub(super) mod memory;
+mod others;
 mod state;
 mod syncs;
 pub(super) mod table;
 mod task;
 
-use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use tokio::time::timeout;
 
 use super::Handle;
-use crate::{Buffering, Error, Result};
+use crate::{Buffering, Result};
 use state::{Offer, Phase, State, Stream, Writer};
 
 /// A larger write goes to the servers, where it is pipelined anyway.
@@ -101,44 +101,6 @@ impl Handle {
         let has_room = |state: &State| state.phase > Phase::Accepting || state.backlog.admits(state.frontier);
         let must_wait = !has_room(&stream.state.lock());
         must_wait.then_some(async move { drop(timeout(ROOM_WAIT_MAX, stream.until(has_room)).await) })
-    }
-
-    /// For `fsync` and `close`: see [`data::File::end_lost_streams`].
-    pub async fn end_lost_streams(&self) -> Result<()> {
-        match self.0.watch.standing.get().filter(|_| self.0.watch.buffer.streams.are_allowed()) {
-            Some(standing) => Box::pin(self.file().end_lost_streams(standing.first_token)).await,
-            None => Ok(()),
-        }
-    }
-
-    /// For `fsync`. A node that has not changed the file can only be asking about others' writes, as `sync FILE` does. One that
-    /// has answers for its own alone, or one rank's sync would end every other rank's stream, and fail in the middle of a rerun.
-    pub(super) async fn close_claims_unless_writing(&self) -> Result<()> {
-        let watch = &self.0.watch;
-        let has_changed = watch.standing.get().is_some_and(|standing| standing.has_changed.load(SeqCst));
-        if has_changed || !watch.buffer.streams.are_allowed() {
-            return Ok(());
-        }
-        Box::pin(self.file().close_claims()).await
-    }
-
-    /// Repeats a read that has met a lost claim, for MPI-IO's *data sieving*. That write-locks a range, reads it, changes
-    /// parts, and writes all of it back. So a rerun could never write over lost bytes unless it read them as zeros.
-    pub(super) async fn read_for_sieving(&self, offset: u64, out: &mut [u8], lost: u64) -> Result<usize> {
-        let watch = &self.0.watch;
-        let is_locked = |range: &Range<u64>| {
-            let state = watch.session.state.lock();
-            state
-                .files
-                .get(&watch.id)
-                .is_some_and(|open| open.holdings.is_write_locked(watch.descriptor, range))
-        };
-        match watch.standing.get().filter(|_| is_locked(&(lost..lost + 1))) {
-            Some(standing) => {
-                self.file().read_over_lost_claims((offset, out), standing.first_token, is_locked).await
-            }
-            None => Err(Error::ClaimLost(lost)),
-        }
     }
 
     /// The stream that a write goes on with, or begins.

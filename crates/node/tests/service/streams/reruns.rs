@@ -50,14 +50,29 @@ fn a_node_that_does_not_write_behind_cannot_publish_a_file_with_a_lost_claim() {
 }
 
 #[test]
-fn lost_bytes_are_zeros_only_to_a_successor_that_has_them_write_locked() {
+fn a_truncate_that_leaves_lost_bytes_does_not_let_the_file_be_published() {
+    with_two_clients(async |site, holder, other| {
+        let file = die_while_buffering(site, &holder, 0).await;
+        let publish = async |size| {
+            other.truncate(file.id(), size).await.unwrap();
+            other.rename(ROOT, b"f", ROOT, b"checkpoint", RenameMode::Replace).await
+        };
+        for size in [64 * MIB, MIB / 2, WARM_UP + 1] {
+            assert!(matches!(publish(size).await, Err(Error::ClaimLost(WARM_UP))));
+        }
+        publish(WARM_UP).await.unwrap();
+    });
+}
+
+#[test]
+fn lost_bytes_are_zeros_only_to_a_successor_that_has_write_locked_a_range_and_must_write_them_back() {
     with_two_clients(async |site, holder, other| {
         let survivor = open(&other).await;
         die_while_buffering(site, &holder, 0).await;
         sleep(2 * LEASE_TIME).await;
         let is_refused =
             async |file: &Handle| matches!(file.read(0, MIB as usize / 4).await, Err(Error::ClaimLost(_)));
-        survivor.lock(lock(LockMode::Exclusive, 0..MIB)).await.unwrap();
+        survivor.lock(lock(LockMode::Exclusive, 0..MIB / 4)).await.unwrap();
         assert!(is_refused(&survivor).await);
         drop(survivor);
         sleep(seconds(1)).await;
@@ -65,10 +80,13 @@ fn lost_bytes_are_zeros_only_to_a_successor_that_has_them_write_locked() {
         let rerun = open(&site.client("third").await).await;
         rerun.write(MIB / 8, &pattern(2, MIB / 8..MIB / 8 + CALL)).await.unwrap();
         assert!(is_refused(&rerun).await);
-        rerun.lock(lock(LockMode::Shared, 0..MIB)).await.unwrap();
+        rerun.lock(lock(LockMode::Shared, 0..MIB / 4)).await.unwrap();
         assert!(is_refused(&rerun).await);
-        rerun.lock(lock(LockMode::Exclusive, 0..MIB / 4 - 1)).await.unwrap();
-        assert!(is_refused(&rerun).await);
+        for end in [MIB / 4 - 1, 1 << 63] {
+            rerun.lock(lock(LockMode::Exclusive, 0..end)).await.unwrap();
+            assert!(is_refused(&rerun).await);
+            rerun.unlock(LockFamily::Range, LockOwner(1), Lock::EVERYTHING).await.unwrap();
+        }
         rerun.lock(lock(LockMode::Exclusive, 0..MIB / 4)).await.unwrap();
         let mut expected = pattern(0, 0..WARM_UP);
         expected.resize(MIB as usize / 8, 0);
@@ -76,6 +94,9 @@ fn lost_bytes_are_zeros_only_to_a_successor_that_has_them_write_locked() {
         expected.resize(MIB as usize / 4, 0);
         assert_same(&rerun.read(0, MIB as usize / 4).await.unwrap(), &expected);
         assert!(is_refused(&open(&other).await).await, "the bytes stay lost for others");
+        assert!(matches!(rerun.sync().await, Err(Error::ClaimLost(WARM_UP))));
+        rerun.write(0, &expected).await.unwrap();
+        rerun.sync().await.unwrap();
     });
 }
 
@@ -88,8 +109,8 @@ fn a_rerun_waits_for_the_dead_holder_once_and_not_for_each_of_its_claims() {
         sleep(seconds(1)).await;
         site.world.node("holder").kill();
         let (rerun, began) = (open(&other).await, site.world.elapsed());
-        rerun.lock(lock(LockMode::Exclusive, 0..64 * MIB)).await.unwrap();
         for start in (16..32).map(|nth| nth * MIB) {
+            rerun.lock(lock(LockMode::Exclusive, start..start + 1)).await.unwrap();
             assert_eq!(rerun.read(start, 1).await.unwrap(), [0].as_slice());
         }
         assert!(site.world.elapsed() - began < seconds(6), "in simulated time");

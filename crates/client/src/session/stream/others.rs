@@ -1,0 +1,57 @@
+//! What a descriptor does about the claims of other writers, living or dead.
+
+use std::sync::atomic::Ordering::SeqCst;
+
+use crate::session::Handle;
+use crate::{Error, Result};
+
+impl Handle {
+    /// For `fsync` and `close`: see [`data::File::end_lost_streams`]. It fails if this descriptor has been given zeros for
+    /// bytes that are still lost, because then it was no sieve, and its program has a wrong answer.
+    pub async fn end_lost_streams(&self) -> Result<()> {
+        let watch = &self.0.watch;
+        let Some(standing) = watch.standing.get().filter(|_| watch.buffer.streams.are_allowed()) else {
+            return Ok(());
+        };
+        let zeroed = watch.read_as_zeros.lock().clone();
+        Box::pin(self.file().check_rewritten(&zeroed, standing.first_token)).await?;
+        watch.read_as_zeros.lock().retain(|range| !zeroed.contains(range));
+        Box::pin(self.file().end_lost_streams(standing.first_token)).await
+    }
+
+    /// For `fsync`. A node that has not changed the file can only be asking about others' writes, as `sync FILE` does. One that
+    /// has answers for its own alone, or one rank's sync would end every other rank's stream, and fail in the middle of a rerun.
+    pub(in crate::session) async fn close_claims_unless_writing(&self) -> Result<()> {
+        let watch = &self.0.watch;
+        let has_changed = watch.standing.get().is_some_and(|standing| standing.has_changed.load(SeqCst));
+        if has_changed || !watch.buffer.streams.are_allowed() {
+            return Ok(());
+        }
+        Box::pin(self.file().close_claims()).await
+    }
+
+    /// Repeats a read that has met a lost claim, for MPI-IO's *data sieving*. That write-locks a range, reads it, changes
+    /// parts, and writes all of it back. So a rerun could never write over lost bytes unless it read them as zeros.
+    /// A program that locks the whole file, as a database does, gets the error.
+    pub(in crate::session) async fn read_for_sieving(
+        &self,
+        offset: u64,
+        out: &mut [u8],
+        lost: u64,
+    ) -> Result<usize> {
+        let (watch, bytes) = (&self.0.watch, offset..=offset.saturating_add(out.len() as u64 - 1));
+        let is_sieve = {
+            let state = watch.session.state.lock();
+            state
+                .files
+                .get(&watch.id)
+                .is_some_and(|open| open.holdings.has_write_lock_on(watch.descriptor, &bytes))
+        };
+        let standing = watch.standing.get().filter(|_| is_sieve).ok_or(Error::ClaimLost(lost))?;
+        let (read, zeroed) = self.file().read_over_lost_claims(offset, out, standing.first_token).await?;
+        let noted = &mut *watch.read_as_zeros.lock();
+        noted.retain(|range| !zeroed.contains(range));
+        noted.extend(zeroed);
+        Ok(read)
+    }
+}

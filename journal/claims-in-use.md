@@ -1,0 +1,126 @@
+# Claims in use: other nodes, real programs, and the simulator
+
+[claims.md](claims.md) has the rules, and [write-behind.md](write-behind.md) the first build. That build kept the rules only among nodes with the switch, and only for the programs that we had tried.
+This entry is about the gaps. The real-process figures are from a development build on four cores of a very busy machine, so trust the ratios and not the rates.
+
+## A `stat` asks the holder
+
+**The problem.** A lookup measures the file, and a measure recalled the claims past the stored end. The kernel serialises a mount's lookups, so with 64 ranks on capped links the last open took 5 to 10 s, spent waiting for the last rank's flushes.
+Meanwhile the early ranks claimed the late ones' slabs. A program that called `fstat` after each write ended its own stream each time.
+
+| Option | Verdict |
+|---|---|
+| A lookup gives no exact size | It mends the open, but not `ls -l` or `fstat`. The kernel also keeps the size that a lookup gives. |
+| The size is the claim's end | Wrong for a live writer: `tail -f` and `cp` would read past the end. |
+| The holder flushes, and keeps its claim | The asker cannot tell which flush is the last that it must wait for, and each `stat` makes a short record. |
+| **A member asks the holder how far it has written** | Chosen. The model had it already (`claims-stream-without-high-water`). |
+
+The question goes out as a notice on the holder's watch session, and the answer comes back with its next renewal. It names the claim's version, because another stream may have claimed what this one has released.
+The size that results is never remembered, like that of a lost claim. Reads at the end, appends and sizes that are kept under a watch still recall.
+A proxy's reply now carries that size too. Before, a proxy that met a lost claim gave up, and every client asked every group.
+
+With a `stat` after each of 128 calls, the file has under 96 records, by the mount, `stripeline run` and the C API. We did not repeat the run with 64 ranks.
+
+## The service has a rename close the claims
+
+**The problem.** The client looked for claims before a rename, and only if it had the switch. So any other node published a file with a loss, and each rename on a node with the switch cost a lookup.
+
+| Option | Verdict |
+|---|---|
+| Every client looks | A second request for every rename in every cluster. |
+| The service surveys the file | The leader would wait 4 s for a silent holder, and must then read to tell an open claim from a missed mark. |
+| A row for each writer that may stream | A row more for each open, and a restore forgets it. |
+| **The service refuses if some writer has not reported, and the client closes the claims and asks again** | Chosen. A writer reports its size only once its claims are closed, so the evidence was there already. |
+
+The mover's own writer is exempt, or "write, close, rename" would always pay: a close is reported lazily. A client that has lost a claim gives up that exemption.
+A single row says that some client has ever written behind. Without it, a cluster that never does would need its storage servers to rename a log that is open elsewhere.
+
+**Our mistake.** We took "the size is known" for "every writer has reported". But a truncate makes the size known again, whatever is lost below it, and a rerun's `ftruncate(total)` does just that.
+Independent testing, by a model, renamed such a file. A truncate that does not empty the file now leaves a mark if the size was unknown before it.
+
+## The holder forgets its own losses
+
+A failed flush used to go into the list of lost ranges that [permits](permits.md) need. Independent testing cut a node off, reran its job elsewhere and brought the node back: it could not read the sound file, and would not have until someone emptied it.
+The servers know which bytes are lost, so the node now only fails the descriptors that were open at the time. After a fence it fails only the fenced writer's.
+
+## A rerun
+
+| Problem | Found by | Fix |
+|---|---|---|
+| A live node failed a flush, and closed the file. Nobody had lapsed, so no token rose, and no rerun was a successor. | The first 600 random seeds, once | The node reports it, and the next lone writer is fenced as after a death. |
+| Data sieving reads under a write lock before it writes. | Known | Lost bytes are zeros to that read. We could have released them instead, but then a program that only locks and reads would erase the evidence for everybody. |
+| Any covering write lock gave zeros, so a database that locks the whole file and reads got a wrong answer. | Independent testing, by a model | The lock must not run to the end of the file, and `fsync` and `close` fail while any of them is still lost. A program that locks each record, and only reads, still gets the zeros before that error. We tried a lock on exactly the read's bytes, and Open MPI's ROMIO then got `EIO`. |
+| Each `fsync` looked at 17 chunks one after the other, which missed a short deadline on a slow network. | A random seed | It looks at them all at once. |
+| Sieving met the lost claims one after the other, and waited 4 s for each: 56 s for 192 MiB. | Real MPI-IO | A fence recalls every earlier claim, so the 4 s count from the rerun's open. |
+
+We killed one of two mounts under a job of 64 MiB at 8+2, and ran the job again at once. Each rerun ended with a sound file, and the earlier checkpoint was unharmed. One run each:
+
+| The rerun | Seconds from the kill to its end | The same job undisturbed |
+|---|--:|--:|
+| Plain writes, with a `stat` after each | 14.3 | 6.4 |
+| MPI-IO slabs | 3.1 | 1.2 |
+| MPI-IO with data sieving | 10.3 | 3.9 |
+| Parallel HDF5 | 3.3 | 1.9 |
+
+There the MPI jobs had the file open within 3 s. A node that only falls silent should first cost its lease of 15 s, which we did not time on real mounts.
+
+## A call for each variable
+
+Each rank writes 1.2 MiB of every variable, with a barrier after each. No call follows the last, so nothing can be forecast, and everyone waits for the slowest group 24 times.
+
+Such a call now gets a stream of its own, which claims just its bytes. Those are *certain*, so no rerun releases them. The call waits for two rounds of headers, which overtake bulk data, and its flush overlaps the barrier.
+A descriptor's first write is left out, because a small file's close would wait for it anyway. After a refusal, which is what an overwrite gets, the next 1, 3, 7 and up to 63 calls do not ask.
+
+32 servers at 8+2 with links of 10 Mbit/s, 12 mounts, and 345 MiB. One build, the three in turn. One file of variables was read back and compared.
+
+| Calls | MiB/s | Median, of slabs |
+|---|--:|--:|
+| Slabs, written behind | 25.2, 19.5, 23.8 | 1 |
+| A call for each variable, written behind | 22.0, 21.7, 20.2 | 0.91 |
+| The same, in a directory with `--no-buffered` | 10.6, 11.4 (the third was cut off) | 0.46 |
+
+The worst pair is 0.85. We did not run `bench/variables.c`, whose collective buffering makes other calls.
+
+## `stripeline run` and the C API
+
+| Option | Verdict |
+|---|---|
+| The process holds claims itself | Killing it would lose its writes. |
+| Large calls stay direct, and small ones go to the mount | A direct write needs the node's streams ended first, so a program that mixes sizes would get neither. |
+| **The mount takes every plain write** | Chosen. It is then as fast as the mount by construction, and no faster. |
+
+The C API's header promises that a write is on disk when it returns. So that stays, and `STRIPELINE_WRITE_BEHIND` is a flag of the open.
+
+## The servers' watches
+
+With 16,384 streams on one file, the servers' profiles were led by searches of B-trees. One cause is plain from the code: each write scanned all the watches of its file, up to four times, and claims were most of those.
+Claims' watches now have an index of their own, by their first byte. We have not measured that at scale.
+
+## The simulator
+
+Workers write runs of calls, mostly at the file's end, and a fault of its own strikes a client as it buffers a write. The judge is told only whether a write was buffered.
+The checker stays the strict one, in which a write counts from the moment that it returns. `tools/checker/src/streams.rs` has its two exceptions, and `testing/sim/README.md` the excuse for an `EIO`.
+
+Our first workload buffered 15 writes a seed, and only 8 seeds in 600 ended with a lost claim. Files filled up, and faults seldom met a client. Hence the aimed fault, and more truncates.
+
+| Promise | Sabotage switches |
+|---|---|
+| Synced bytes stay readable | `ClaimOverData` |
+| A returned write reads back or fails, and sizes cover it | `ReadClaimAsHole`, `SizeWithoutClaims`, `HideAcceptedWrites`, `BufferAfterTerm`, `StageUnderClaim`, `BarUnderClaim` |
+| Killing a program loses nothing, and no flush lands over a later change | `ReleaseAcceptedWrites`, `FlushOverLaterWrites` |
+| A loss fails a rename, and a rerun ends it | `RenameOverClaims`, `LeaveLostStreams`, `ReleaseForNeighbour` |
+| A full disk fails the write | `ClaimWithoutRoom` |
+| A flush waits for no bar | `FlushUnderBar` |
+| `syncfs` waits | `SyncAllWithoutStreams` |
+
+A staged scene catches each. We have not yet counted how often drawn seeds do.
+
+**Plain runs of the simulator do not write behind yet.** In the last trial, 5 of about 100 such seeds failed, though the checker rejected no answer in any run:
+
+| Failure | State |
+|---|---|
+| With a deadline of 2 s, an open timed out beside a paused holder, whose session lasts 2.2 s. A read timed out too, and was not examined. | The rules allow the first, and the judge now does. |
+| With that deadline, a call failed in the calm, in two seeds. | Not examined. An earlier one like them was the slow `fsync` above. |
+| With the shipped deadline, a write failed with "another node changed byte 24 while this one was stopped", on a node that no fault had touched. | Open. We suspect that faults of the servers ended its sessions, which it cannot tell from a freeze. |
+
+In another run, a stalled node's create of an existing name failed with "the file was deleted" (seed 5 at 6+2+3). That is open too.
