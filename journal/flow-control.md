@@ -45,9 +45,13 @@ Times are over the time at the sum of the links' speeds, which is 13 to 15 s. **
 | eight at a tenth; 16 | 3.12 | 1.35 | 1.34 | 1.35 | 14.6; 3.8 |
 | a quarter at a third; 16 | | | 1.31 | | ; 3.9 |
 | a tenth at a quarter, moving every 3 s; 16 | | | | 1.41 | ; 3.5 |
+| spread over a factor of 3; 16 | | | | 1.29 | ; 2.6 |
+| eight frozen; 16 | | | | 1.37 | ; 3.5 |
 | eight killed; 16 | | | | 1.18 | ; 3.0 |
 | eight at a tenth; 64 | 3.46 | 2.04 | 1.92 | 1.49 | 15.9; 9.7 |
 | even; 128 | | | 1.22 | 1.20 | ; 7.2 |
+
+A second pair with eight slow servers and 16 ranks, each on a fresh cluster and with no debug log, gave 1.92 before and 1.37 after, with longest calls of 6.4 and 4.5 s. So the older build's collapse varies widely.
 
 In the middle of a run with 16 ranks, the links of slow and fast servers together are 90 to 97% full. The rest is the first second, and a tail of three or four in which few streams are left.
 With 64 or 128 ranks the least backlog, 8 MiB each, is 4 to 8 s of these links, and a call may wait that long.
