@@ -19,7 +19,7 @@ read it back with `bench/ckpt.c`, which checks every byte. The first GiB has chu
 |---|---|
 | Guess, and fetch what is missing | The fewest requests, 3.5 for each MiB. But it takes two round trips, and it cannot choose among holders that it does not know. |
 | A header lookup at every seat, a chunk ahead | Built first. Assembly fell from 8.5 ms to 1.8. **But requests rose to 7.5 a MiB,** and the servers' CPU from 2.00 and 1.53 s/GiB to 2.64 and 1.77. We had guessed 3%. |
-| **One request to each server for up to 16 chunks** | Kept. |
+| **One request to each server for up to 16 chunks** | Kept: 3.9 requests a MiB. In turn with guessing, the mount took 1.13 and 1.17 CPU-s/GiB against 1.27 and 1.28, and the servers 2.35 and 2.31 against 2.25 and 2.46. Both received 1.04 bytes for each. |
 | Store a mark's list of holders with each row | A read quorum would then know them all. Not built: it changes every row, and healing would make the list wrong. |
 | Let the early lookup hold the lease, and fetch fragments by name | Not built. A lease lasts 2 s, and a slow reader takes longer over one chunk. |
 
@@ -64,6 +64,8 @@ To choose the members with the shortest reads, and not at random, gained nothing
 - **Requests, and not bytes, are the servers' cost.** No function of theirs has 6% of a profile. They still check blocks under the state lock, which is 2.5% of their CPU.
 - **Short slabs.** A run's first two calls guess, and a block is at most what its reader consumes in 0.6 s, so that it is used within its lease. With 16,384 ranks at about 1 MiB/s each, blocks stay at 1 MiB.
   A mount could fetch for its ranks in turn, in long blocks whose leases start when they are sent.
-- A lone reader on a virtual machine is bound by the round trip above.
+- **Many ranks on one mount.** With 64 slabs of 36 MiB, the mount took 1.51 CPU-s/GiB and made 7.9 requests a MiB, against 2.59 and 29 with 64 MiB of read-ahead and the first design. It received 1.115 bytes for each, because
+  each rank reads ahead past its slab. The aim is 1.1.
+- A lone reader on a virtual machine is bound by the round trip above. It was not measured, and nor were files of 1 MiB records with no spare seats, or the probe.
 - Reads that are not read ahead, and files of small records, still guess.
 - With trusted clocks, the 90% above is 1.9 times the median. That was not traced.
