@@ -13,6 +13,7 @@
 mod appends;
 mod arrivals;
 mod bulk;
+mod bulk_checks;
 mod chased;
 mod claims;
 mod commit_queue;

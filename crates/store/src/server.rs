@@ -23,6 +23,7 @@ use crate::leases::watches::Watches;
 use crate::mark_queue::MarkQueue;
 use crate::membership::{Member, Seats};
 use crate::position::Progress;
+use crate::qos::held::HeldWrites;
 use crate::qos::meter::Clients;
 use crate::qos::pace::Pace;
 use crate::qos::shares::Shares;
@@ -67,7 +68,7 @@ pub(crate) struct Server {
     pub(crate) traffic: Mutex<Traffic>,
     pub(crate) clients: Mutex<Clients>,
     pub(crate) shares: Shares,
-    pub(crate) held_writes: crate::qos::gate::HeldWrites,
+    pub(crate) held_writes: HeldWrites,
     /// Whether an administrator has switched capabilities off for the whole cluster.
     pub(crate) capabilities_off: std::sync::atomic::AtomicBool,
     pub(crate) revoked: Mutex<crate::revoked::Revoked>,

@@ -7,13 +7,12 @@
 //! all, for the same reason as in [`super::line`]. Any other write that lacks something gets a future, in which it waits for each
 //! thing in turn. All then take the same steps.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use host::Charge;
-use parking_lot::Mutex;
 use protocol::store::{Answer, Priority, Write, WriteMode};
 use protocol::{At, ClientId};
 use serde::Serialize;
@@ -21,6 +20,7 @@ use tokio::time::{Instant, timeout};
 use transport::{Caller, Responder};
 
 use crate::bulk::Bulk;
+use crate::qos::held::{Arrival, LineId};
 use crate::qos::line::PRUNE_PERIOD;
 use crate::qos::shares::Share;
 use crate::rpc::{MARKS_PER_TURN, refuse, reply};
@@ -78,24 +78,6 @@ impl Admitted {
         responder.later(|responder| work(Self { share, began, responder, pass }));
     }
 }
-
-/// A write that is not through the gate yet.
-struct Arrival {
-    share: Arc<Share>,
-    mount: Option<ClientId>,
-    write: Write,
-    fragment: Bulk,
-    began: Instant,
-    responder: Responder,
-}
-
-/// The writes that wait for the disk, oldest first. A line is here for as long as it has a task. Each write holds its room at the
-/// port, which bounds their number.
-#[derive(Default)]
-pub(crate) struct HeldWrites(Mutex<BTreeMap<LineId, VecDeque<Arrival>>>);
-
-/// A user, and whether the line is that of the user's guests.
-type LineId = (u32, bool);
 
 impl Server {
     /// For a write whose user has the turn.
@@ -225,11 +207,5 @@ impl Server {
             share.await_turn().await;
         }
         Ok(Pass { registration, in_window: InWindow::begin(disk_window, bytes, false) })
-    }
-}
-
-impl Arrival {
-    fn disk_cost(&self) -> usize {
-        self.share.disk_window.write_cost(self.fragment.bytes.len())
     }
 }

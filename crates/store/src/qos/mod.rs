@@ -2,6 +2,7 @@
 
 mod disk_window;
 pub(crate) mod gate;
+pub(crate) mod held;
 pub(crate) mod line;
 pub(crate) mod meter;
 pub(crate) mod pace;
