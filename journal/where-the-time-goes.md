@@ -12,6 +12,8 @@ The table before these changes is [here](where-the-time-goes-651906b3.md): 81 s,
 
 3. Now that dials have a budget and a node's ranks share their requests, how long do 16,384 ranks on 1,024 mounts take to open, also with the leader killed, and what is the leader's time spent on?
    One machine has room for 128 mounts, and the storms began at about 1,000. The bars are set on 128 servers of 2 cores and 64 clients of 4.
+4. With a window for each server, and readers that learn the holders ahead, how near the limit are the checkpoint and the restart, and which queue length is best? Capped links on one machine have no drifting speeds and no shortage of CPU.
+   Half size keeps each machine's load, and has the 28 servers that the code needs.
 
 Still to ask: a checkpoint during a rebuild.
 
