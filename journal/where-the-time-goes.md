@@ -14,6 +14,7 @@ The table before these changes is [here](where-the-time-goes-651906b3.md): 81 s,
    One machine has room for 128 mounts, and the storms began at about 1,000. The bars are set on 128 servers of 2 cores and 64 clients of 4.
 4. With a window for each server, and readers that learn the holders ahead, how near the limit are the checkpoint and the restart, and which queue length is best? Capped links on one machine have no drifting speeds and no shortage of CPU.
    Half size keeps each machine's load, and has the 28 servers that the code needs.
+5. With shared confirmations, batched commits and shared writers, what does the leader spend its time on at that fan-in? The mounts make the load, so 32 servers and clients of 2 cores will do.
 
 Still to ask: a checkpoint during a rebuild.
 
