@@ -15,8 +15,8 @@ The table before these changes is [here](where-the-time-goes-651906b3.md): 81 s,
 4. With a window for each server, and readers that learn the holders ahead, how near the limit are the checkpoint and the restart, and which queue length is best? Capped links on one machine have no drifting speeds and no shortage of CPU.
    Half size keeps each machine's load, and has the 28 servers that the code needs.
 5. With shared confirmations, batched commits and shared writers, what does the leader spend its time on at that fan-in? The mounts make the load, so 32 servers and clients of 2 cores will do.
-
-Still to ask: a checkpoint during a rebuild.
+6. With claims and spare seats whole, where does the time go at full size: healthy, in small calls, overwriting, beside eight slow or dead servers, and during a rebuild? Is the default any slower than `651906b3`? Every byte is to be read back.
+7. On the machines of question 3 again, what do the opens take now, and is write-behind still slower than synchronous writes for slabs of 16 MiB?
 
 ## Half size
 
