@@ -24,7 +24,9 @@ With untrusted clocks, the leader proves for each request that it still leads (a
 
 The scene's limit, delay and workload are unchanged.
 
-## Wrong guess
+## Wrong guesses
+
+At first every kind of poll overlapped. But the one that reveals an open has servers store a stamp, and a full server takes one stamp a second. Fifty polls a second then queued until all timed out, and three tests of full disks failed. Those polls run one at a time again.
 
 The first version waited for twice the round trip that Raft had measured. Its test failed at 200 ms, and one of two scenes still took 19.2 s for each call. Raft gives up on a late heartbeat, so an idle leader probably measures only the quick ones.
 

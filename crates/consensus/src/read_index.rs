@@ -67,7 +67,7 @@ impl Muster {
     /// For the leader that won `vote`.
     pub fn new(network: Network, engine: Engine, vote: Vote) -> Self {
         let history = History { resting_until: Instant::now(), delays: BTreeMap::new() };
-        Self { network, engine, vote, rounds: SharedRounds::default(), history: Mutex::new(history) }
+        Self { network, engine, vote, rounds: SharedRounds::overlapping(), history: Mutex::new(history) }
     }
 
     /// Whether this node led when the call began. False only means that it has not been shown.

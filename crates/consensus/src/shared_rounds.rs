@@ -2,7 +2,7 @@
 //!
 //! A round counts for a caller only if it began after the caller asked. Rounds normally run one at a time, so a busy leader
 //! needs few. But a caller would then wait for two round trips: the one that it just missed, and its own. So when a round is
-//! slow, the next may begin beside it (`journal/slow-confirmations.md`).
+//! slow and cheap, the next may begin beside it (`journal/slow-confirmations.md`).
 
 use std::time::Duration;
 
@@ -13,8 +13,10 @@ use tokio::time::timeout;
 const OVERLAP_AFTER: Duration = Duration::from_millis(20);
 
 /// The rounds of one kind, which are numbered from 1.
-#[derive(Default)]
-pub struct SharedRounds(watch::Sender<State>);
+pub struct SharedRounds {
+    state: watch::Sender<State>,
+    may_overlap: bool,
+}
 
 #[derive(Default)]
 struct State {
@@ -50,7 +52,7 @@ struct Running<'a> {
 
 impl Running<'_> {
     fn enter(&self, phase: Phase) {
-        self.rounds.0.send_modify(|state| {
+        self.rounds.state.send_modify(|state| {
             if self.has_passed {
                 state.passed = state.passed.max(self.number);
             }
@@ -68,6 +70,16 @@ impl Drop for Running<'_> {
 }
 
 impl SharedRounds {
+    /// For rounds that cost the other nodes next to nothing.
+    pub fn overlapping() -> Self {
+        Self { state: Default::default(), may_overlap: true }
+    }
+
+    /// For rounds that make the other nodes store something. Those nodes may be what is slow, and more rounds would only queue there.
+    pub fn one_at_a_time() -> Self {
+        Self { state: Default::default(), may_overlap: false }
+    }
+
     /// Gives `None` once another caller's round has passed. Otherwise it runs `round`, and gives the outcome.
     pub async fn share<T>(
         &self,
@@ -79,7 +91,9 @@ impl SharedRounds {
         let outcome = match timeout(OVERLAP_AFTER, &mut round).await {
             Ok(outcome) => outcome,
             Err(_) => {
-                running.enter(Phase::Slow);
+                if self.may_overlap {
+                    running.enter(Phase::Slow);
+                }
                 round.await
             }
         };
@@ -88,12 +102,12 @@ impl SharedRounds {
     }
 
     async fn take_turn(&self) -> Option<Running<'_>> {
-        let mut changes = self.0.subscribe();
+        let mut changes = self.state.subscribe();
         let too_early = changes.borrow_and_update().begun;
         loop {
             let (mut has_passed, mut number) = (false, None);
             // The start of a round frees no other caller, so it wakes none.
-            self.0.send_if_modified(|state| {
+            self.state.send_if_modified(|state| {
                 has_passed = state.passed > too_early;
                 if state.wants_round(too_early) {
                     (state.begun, state.phase) = (state.begun + 1, Phase::Young);
@@ -120,7 +134,7 @@ mod tests {
 
     /// Callers arrive at these milliseconds. Gives when rounds began, and when each caller had its proof.
     async fn play(arrivals: &[u64], round_trip: u64) -> (Vec<u128>, Vec<u128>) {
-        let (rounds, start, began) = (SharedRounds::default(), Instant::now(), RefCell::new(Vec::new()));
+        let (rounds, start, began) = (SharedRounds::overlapping(), Instant::now(), RefCell::new(Vec::new()));
         let call = async |&arrival: &u64| {
             sleep(Duration::from_millis(arrival)).await;
             let round = async {
@@ -147,7 +161,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_round_that_fails_or_is_dropped_proves_nothing_for_those_who_waited() {
-        let rounds = SharedRounds::default();
+        let rounds = SharedRounds::overlapping();
         let round = async |passes: bool| {
             sleep(Duration::from_millis(5)).await;
             passes

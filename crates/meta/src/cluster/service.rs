@@ -103,7 +103,7 @@ impl Service {
             deliveries: Arc::default(),
             bars: Mutex::default(),
             server_lists: Mutex::default(),
-            stamp_keepers: Default::default(),
+            stamp_keepers: super::Panel::new(consensus::SharedRounds::one_at_a_time()),
             is_sure: Default::default(),
             began: tokio::time::Instant::now(),
             doubting: Default::default(),

@@ -55,7 +55,8 @@ pub(crate) struct Witnesses {
 
 impl Witnesses {
     pub fn new(leader: Leader, context: Arc<Context>, cluster: Arc<cluster::Service>) -> Self {
-        let (has_turnout, has_outgrown, panel, is_stalled) = Default::default();
+        let (has_turnout, has_outgrown, is_stalled) = Default::default();
+        let panel = Panel::new(consensus::SharedRounds::overlapping());
         Self { leader, context, cluster, has_turnout, has_outgrown, panel, is_stalled }
     }
 

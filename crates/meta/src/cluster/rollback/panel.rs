@@ -67,11 +67,11 @@ pub(crate) enum Polled {
     PassedByHalf,
 }
 
-impl<Link> Default for Panel<Link> {
-    fn default() -> Self {
+impl<Link> Panel<Link> {
+    pub fn new(rounds: SharedRounds) -> Self {
         let witnesses =
             Mutex::new(Roll { revision: None, links: Vec::new(), polls: 0, quickest: Duration::ZERO });
-        Self { rounds: SharedRounds::default(), witnesses }
+        Self { rounds, witnesses }
     }
 }
 
