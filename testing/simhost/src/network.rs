@@ -168,6 +168,10 @@ impl Network {
         state.held.drain(..).for_each(Waker::wake);
     }
 
+    pub(crate) fn is_narrow(&self, path: (Station, Station)) -> bool {
+        self.state.lock().narrow.contains(&path)
+    }
+
     /// Waits until `length` bytes can go along a path, on a connection that `server` has accepted.
     pub(crate) fn poll_path(
         &self,

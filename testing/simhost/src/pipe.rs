@@ -175,7 +175,9 @@ impl AsyncWrite for Writer {
             pipe.writer = Some(context.waker().clone());
             return Poll::Pending;
         }
-        let bytes = gather(slices, WINDOW - pipe.len, &wire.network().dice);
+        // Two short writes would slip through a narrow path, where one long one must stall.
+        let may_cut = !wire.network().is_narrow((wire.station(sender), wire.station(1 - sender)));
+        let bytes = gather(slices, WINDOW - pipe.len, may_cut, &wire.network().dice);
         let taken = bytes.len();
         if taken > 0 {
             wire.send(pipe, sender, bytes);
@@ -208,9 +210,9 @@ impl Drop for Writer {
 }
 
 /// As much of `slices` as the kernel takes.
-fn gather(slices: &[IoSlice<'_>], room: usize, dice: &crate::Dice) -> Bytes {
+fn gather(slices: &[IoSlice<'_>], room: usize, may_cut: bool, dice: &crate::Dice) -> Bytes {
     let mut length = room.min(slices.iter().map(|slice| slice.len()).sum());
-    if length > 1 && dice.chance(SHORT_WRITE_CHANCE) {
+    if length > 1 && dice.chance(SHORT_WRITE_CHANCE) && may_cut {
         length = dice.range(1..length);
     }
     let mut bytes = Vec::with_capacity(length);
