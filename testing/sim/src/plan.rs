@@ -223,7 +223,7 @@ impl Plan {
         Self { settle_after: store.settle_after, compact_after: store.compact_after, deadline, ..self }
     }
 
-    /// Every setting has its default, but for the stripes. Some faults outlast the grace.
+    /// Every setting has its default, but for the stripes and the long grace. Some faults outlast the grace.
     pub(crate) fn with_defaults(self) -> Self {
         let client::Options { deadline, trailing_budget, proxy_above, .. } = client::Options::default();
         let node::Tuning { cluster, voter, store, .. } = node::Tuning::default();
@@ -351,7 +351,7 @@ impl Plan {
     pub(crate) fn tuning(&self) -> node::Tuning {
         let mut tuning = node::Tuning::default();
         tuning.cluster.grace = self.grace;
-        // Some faults outlast it, and a cluster that has lost a server is whole again well within a check's patience.
+        // Faults outlast it only where the grace is short. A cluster that has lost a server is whole again well within a check's patience.
         tuning.cluster.long_grace = Some(self.grace * 3 / 2);
         tuning.cluster.unit = self.unit;
         tuning.store.trusts_clock = self.trusts_clocks;
