@@ -1,14 +1,10 @@
-# Where the time goes, with claims, spare seats and lanes
+# Where the time goes
 
-**With write-behind and spare seats, 512 GiB landed in 64 s, and nine clients in ten were done at 42 s, which is 1.5 times the limit.** The bars are 60 s and 1.3, so both are missed. Both mechanisms are off by default, and the default is no faster than before.
-The table before these changes is [here](where-the-time-goes-651906b3.md): 81 s, and 2.6 times.
+**With write-behind and spare seats, 512 GiB landed in 48 s, and nine clients in ten were done at 38 s, which is 1.29 times the limit.** The bars are 60 s and 1.3. That is one run, and the limit itself moves by a tenth between runs.
+Both mechanisms are still off by default. The restart is at 1.64 times its limit, and with 16,384 short slabs write-behind is slower than synchronous writes.
+Earlier tables: [`651906b3`](where-the-time-goes-651906b3.md), 81 s and 2.6 times; [`de34de42`](where-the-time-goes-de34de42.md), 64 s and 1.49, with the first two questions.
 
 ## Questions for separate machines
-
-1. Does write-behind under real claims keep the 1.7 times that its stand-in gained, and where does the rest of the time go? On one machine all daemons share the cores and the round trip is 50 µs, so it cannot tell.
-   The smallest cluster with the same code and the same load on each machine is 32 servers and 32 clients.
-2. How does the main job run at full size with claims, with spare seats and with both, also beside eight slow or dead servers? Have lanes slowed synchronous writes? The job is defined on 64 servers.
-   This question should have been written here before its cluster started, and was written afterwards.
 
 3. Now that dials have a budget and a node's ranks share their requests, how long do 16,384 ranks on 1,024 mounts take to open, also with the leader killed, and what is the leader's time spent on?
    One machine has room for 128 mounts, and the storms began at about 1,000. The bars are set on 128 servers of 2 cores and 64 clients of 4.
@@ -18,61 +14,80 @@ The table before these changes is [here](where-the-time-goes-651906b3.md): 81 s,
 6. With claims and spare seats whole, where does the time go at full size: healthy, in small calls, overwriting, beside eight slow or dead servers, and during a rebuild? Is the default any slower than `651906b3`? Every byte is to be read back.
 7. On the machines of question 3 again, what do the opens take now, and is write-behind still slower than synchronous writes for slabs of 16 MiB?
 
-## Half size
+Three figures are half, 90% and all of the machines. The machines are virtual, their network is a tunnel that uses their cores, and they differ from day to day. Every row is one run.
 
-32 servers and 32 clients wrote 64 GiB. [The runs and profiles](full-size/half-size).
+## Full size, at `8aa250e0`
 
-| | s |
-|---|--:|
-| Plain TCP, pooled, with parity's bytes | 7.9 to 11.3 |
-| `651906b3` | about 42 |
-| This build, synchronous | about 47 |
-| With write-behind | 16.1 to 19.5 |
-| The same in 8 KiB calls | 17.9 |
-
-So real claims gain more than the stand-in did. But opens took 2 to 5 s, two flushes in three needed a second round, and page faults were a fifth of a mount's CPU.
-
-## Full size, at `de34de42`
-
-64 servers and 64 clients of 3 cores, 512 ranks, 1 MiB calls, `--write-behind` and `16+4+8`. One run of each. Three figures are half, 90% and all of the machines. [Every run, and the profiles](full-size/de34de42).
+64 servers and 64 clients of 3 cores, 512 ranks on 256 mounts, 1 MiB calls, untrusted clocks, `--write-behind` and `16+4+8`. [Every run, and the profiles](full-size/8aa250e0). Every byte was read back, and was right.
 
 | | checkpoint | restart on 384 ranks |
 |---|---|---|
-| **Time, s** | **39.4 / 42.2 / 64.4** | **47 / 61 / unfinished at 130** |
-| **The limit** | 26.5 / 28.4 / 42.0 | 41 / 50 / 65 |
-| How it was counted | Plain TCP, pooled, with all the bytes and parity's, just before | Four times a quarter-size run, just after |
-| Opened, s | 1.0 / 1.1 / 1.2 | |
-| A call, ms: median; slowest 1%; longest | 1.2; 502; 7,300 | |
-| The median server's cores: daemon; all busy; idle; stolen | 0.56; 1.82; 0.89; 0.25 | |
-| Its disk; MiB on the way to it | 37% busy; 47 | |
-| The median client's cores: mounts; all busy; idle | 0.78; 1.55; 1.07 | |
-| Stages, mean ms | encode 6.2; a fragment's write 349, of which the commit 57; a record's quorum 727 | finding a chunk's records 51; fetching it 57 |
-| Why the last were last | They lost 1.3 to 1.8 cores to their hosts, as under plain TCP | Two clients were starved likewise |
+| **Time, s** | **33.1 / 38.1 / 47.6** | **34.8 / 55.0 / 110.7** |
+| **The limit** | 25.2 / 29.6 / 41.5 | 27.6 / 33.6 / 49.0 |
+| How it was counted | Plain TCP, pooled, with all the bytes and parity's, just before | Plain TCP in equal shares, with all the bytes, just after |
+| Opened, s | 0.7 / 0.7 / 0.8 | 0.4 / 0.8 / 0.8 |
+| A call, ms: median; slowest 1%; longest | 1.4; 502; 3,973 | 20; 149; 825 |
+| The median server's cores: daemon; all busy; idle; stolen | 0.54; 1.76; 0.84; 0.32 | 0.43; 1.19; 1.49; 0.33 |
+| Its disk: busy; requests a second | 33%; 668 | 16%; 689 |
+| The median client's cores: mounts; all busy; idle; stolen | 0.86; 1.85; 0.78; 0.34 | 0.68; 1.98; 0.77; 0.23 |
+| MiB on the way to the median receiver | 48 | 4 |
+| Stages, mean ms | A record waits 400 for its servers' windows, of 873 in all. A fragment takes 238, of which the commit is 34. | A call takes 26. Ahead of it, a block is fetched in 97 and assembled in 9. |
+| Why the last were last | Two of the last three lost 1.3 and 1.6 cores to their hosts. | The last lost 2 cores, and the two before it 1.2 and 1.3. |
 
-The restart read 511.3 of 512 GiB before its time ran out, and all of that was right. **So not every byte has been read back.**
+- **The checkpoint is bound by the machines' network.** Every server has bytes queued toward it, and the tunnel and the kernel take twice the daemon's CPU. The median client is already at 1.31 times its limit, so the gap is not in the tail. We take it to be the CPU that we add to each byte.
+- **The restart mostly waits.** With untrusted clocks each call asks several servers for the time, so six ranks read 1 MiB each per round trip, and little is in flight. A client that is short of CPU has long round trips, and takes twice as long as under plain TCP.
+  With trusted clocks, at a quarter of the size, the 90% is 1.08 times the limit, against 1.52 without. [Asking three more clocks](known-holders.md) has shown no gain: on one machine it cost a tenth of the rate, and here the median call is still 20 ms.
 
-- **A fragment spends most of its time queued in the network,** and not in the server. The tunnel and the kernel take twice the daemon's CPU. What remains to gain is CPU for each byte, on both sides, and an even queue for each server.
-- A mount's profile is flat: parity 9%, copies 9%, the cipher 7% and zeroing new pages 5%. Buffers are not yet used again.
-- **Readers do not know which seats hold a record,** so each chunk costs a lookup as long as its fetch. The restart's 90% was 45.5 s before, against a limit of 34; the machines differ, so only the ratios, 1.3 and now 1.2, compare, and the limit is rough.
+## A quarter of the bytes, on the same machines
 
-## The designs in turn, on 128 GiB
+| 128 GiB | s | 90%, of the row named | longest call, s |
+|---|---|--:|--:|
+| Plain TCP | 6.4 / 7.4 / 12.3; 6.5 / 7.7 / 12.8 | | |
+| `651906b3` | 31.6 / 32.5 / 33.1 | 4.3 of TCP | 0.9 |
+| This build's defaults | 21.1 / 22.4 / 27.5 | 3.0 of TCP | 0.9 |
+| Both mechanisms | 9.3 / 10.4 / 16.5; 9.0 / 10.4 / 12.9 (trusted clocks); 9.9 / 11.3 / 15.2 | 1.4 to 1.5 of TCP | 3.0 |
+| in 8 KiB calls | 10.3 / 12.4 / 15.1 | 0.84 of slabs' rate | 1.7 |
+| overwriting | 23.9 / 27.1 / 33.4 | 3.6 of TCP | 0.7 |
+| eight servers at 240 Mbit/s | 10.4 / 12.3 / 14.0 | 1.18 of 10.4 | 4.3 |
+| eight servers killed as it begins | 12.9 / 15.2 / 17.1 | 1.35 of 11.3, just before | 6.7 |
+| during their rebuild | 11.2 / 13.3 / 15.0 | 1.18 of 11.3 | 3.4 |
+| Plain TCP, reading | 8.4 / 10.6 / 14.3 | | |
+| Restart | 9.9 / 16.1 / 22.9 | 1.52 of TCP | 0.7 |
+| with trusted clocks | 7.3 / 11.4 / 18.8 | 1.08 of TCP | 0.8 |
+| of the overwritten file | 10.0 / 13.8 / 24.1 | | 0.6 |
+| beside the slow servers; the dead; the rebuild | 10.4 / 15.5 / 26.6; 11.2 / 17.1 / 26.9; 12.0 / 16.3 / 25.8 | | 1.0 |
 
-| | half / 90% / all, s | |
-|---|---|---|
-| Plain TCP | 6.5 / 6.7 / 12.5; 6.9 / 7.2 / 10.2 | |
-| `651906b3` | 30.8 / 32.0 / 33.8; 28.8 / 30.1 / 37.7 | |
-| This build, synchronous | 31.9 / 33.0 / 33.6; 21.0 / 22.4 / 36.1 | A call's 109 ms are 105 of waiting for the quorum. The mean fragment takes 30, and its commit 8.7 |
-| Write-behind | 12.2 / 13.8 / 17.8; 13.7 / 15.3 / 19.4 | Up to 149 MiB queue for the slowest servers |
-| Spare seats, synchronous | 13.6 / 15.3 / 25.1 | A call takes 49 ms |
-| Both | 10.9 / 12.4 / 15.9; 9.9 / 10.8 / 12.9; 11.0 / 12.4 / 21.2 | |
-| Both, in 8 KiB calls | 11.5 / 15.5 / unfinished at 45 | 0.8 of slabs, at 90% |
-| Both, eight servers slow | 17.1 / 20.1 / 26.8 | 1.6 times healthy. Longest call 9.7 s |
-| Its restart | 16.0 / 23.4 / unfinished at 45 | |
-| Both, eight servers dead | 14.0 / 16.4 / 23.5 | 1.3 times healthy. Longest call 6.5 s |
-| Its restart | 13.6 / 24.2 / unfinished at 45 | |
+No run had an error or a wrong byte. The files of `651906b3`, of the defaults, and of two healthy runs were not read back. The defaults' runs have ranged from 22 to 33 s before, so one pair shows no gain, only no loss.
+The rebuild stood at 21% before and after the checkpoint beside it, so that row shows healing giving way, not sharing the links.
 
-No run had an error or a wrong byte.
+At [half size](full-size/half-size-4186fe67), the first flow control took the 90% from 18.2 to 16.9 s, where plain TCP took 13.7 and 15.6. Queues of 150 and 600 ms gave 20.9 and 19.7, and no preference for the first seats 17.5. That is all within the noise, so 300 ms stayed.
 
-- **We guessed wrongly that spare seats would slow synchronous calls,** as their throwaway did by 40%. Here they halved them. A call waits for the slowest servers of its group, some servers always lose cores to their hosts, and seats route around those. This cluster is therefore no test of an even one.
-- The two synchronous runs differ by more than lanes could have cost, so that question is still open. At half size this build was about a tenth slower.
-- Slow servers cost 1.6 times here, and 1.15 to 1.25 on capped links. Write-behind may have sent much to a slow server before its speed is known. That is a guess, and the next thing to trace.
+## 16,384 ranks on 1,024 mounts
+
+128 servers of 2 cores, 64 clients of 4, and a metadata node of 4; an ordinary user, untrusted clocks, default settings. Each rank writes 64 KiB. The three columns are different machines.
+Runs: [before](full-size/fan-in-74c10026), [after](full-size/fan-in-8aa250e0), and [one between them](full-size/fan-in-f1258e44) on 32 servers, which those servers bound.
+
+| All ranks have opened, s | `651906b3` | `74c10026` | `8aa250e0` | bar |
+|---|--:|--:|--:|--:|
+| One file, `O_CREAT` | 11.4 | 7.8; 7.8 | 3.2; 3.0 (2.8 with write-behind) | 1.5 |
+| its commits | | 18,000 | 3,400 | |
+| For reading | 1.7 | 2.5 | 1.6 | |
+| With `O_TRUNC`; an `ftruncate` each | | 21.3; 13.4 | 13.8; 12.4 | 2.5 |
+| The leader is killed | 31.3 | 18.4 | 10.0 | 6 |
+| A storage server leads | 27.4 | 11.6 | 6.8 | 3 |
+| A file each: made; opened again | 11.6; 8.5 | 17.2; 10.6 | 8.8; 6.0 | 3; 1.5 |
+
+**We guessed wrongly that a node's ranks shared their open.** They did on 24 mounts. At 1,024, a roll call of the file's writers timed out, and each rank then committed by itself. [That](leader-throughput.md) and [the leader's confirmations](slow-confirmations.md) were the two loops that fed overload.
+A file for each rank is bound by the leader's CPU. Truncates still cost a measure and a cut for each wave of ranks.
+
+| 256 GiB in slabs of 16 MiB, s | | longest call |
+|---|---|--:|
+| `651906b3` | 27.0 / 27.6 / 31.8 | 9 |
+| `8aa250e0`, defaults | 32.5 / 34.9 / 78.4 | 18 |
+| `74c10026`, both mechanisms | 47.9 / 51.3 / unfinished at 60 | 34 |
+| `8aa250e0`, both mechanisms | 55.7 / 57.1 / unfinished at 100 | 62 |
+
+**Write-behind must not be the default while this holds.** A stream that short pays for its claims, sessions and releases, and gains little: 117,000 of its records were still synchronous, and 69,000 were flushes.
+The servers' state threads are saturated: a commit takes 244 ms while the disk is 9% busy. Giving claims' watches their own index did not cure that. The defaults' row was not run in turn with `651906b3`, so whether they have slowed at this fan-in is open.
+
+Both unfinished files lacked 0.7 GiB. Reading them whole gave 980 and 931 wrong calls of 1 MiB. In the second run each differed only by zeros, which fits the bytes that were never written. The first run could not tell.

@@ -42,8 +42,8 @@ pub struct Mount {
     /// Let sequential writes return before they are stored. Other nodes still read them. If this node dies, reading what was
     /// not yet synced fails
     // It gains: calls no longer wait for their servers. On one machine at 16+4, 1 MiB calls ran 1.5 times as fast, and 8 KiB calls
-    // over 15 times. It is off because it moves the promise of durability from each write to `fsync`, and has not yet passed
-    // independent testing. Turn it on for jobs that write long slabs, and check the result of `fsync` or `close`.
+    // over 15 times. It is off because it moves the promise of durability from each write to `fsync`, is slower for thousands
+    // of short slabs, and has open faults (journal/claims-in-use.md). Turn it on for jobs that write long slabs, and check the result of `fsync` or `close`.
     // journal/claims.md has its rules, and journal/write-behind.md these figures.
     #[arg(long)]
     write_behind: bool,
