@@ -286,3 +286,5 @@ The weaker ones are not mended yet. Two more tests failed in the first full run:
   The stall came in a later call, which has a limit. Writes on such a path are no longer cut. The test is unchanged.
 - FC1's scene failed once under load, and passed 16 of 16 afterwards, because `migrate` said that the file was open. By reading, the backup is taken before the service hears of the close, and the hold then stands until the mount takes a new lease.
   The scene now repeats `migrate` on that refusal alone, as its message says to, for up to 30 s. Its verdict is unchanged.
+
+FC8's scene fills a cluster to 85% with files that fall at random. In one play of fourteen that gave `ENOSPC` before the scene had begun. Such a play now counts as not set up, and is repeated, as are those that never reach full health. Nobody else has read that change.

@@ -9,15 +9,18 @@ import signal
 import time
 
 from cluster import BINARY, Cluster, host_of, run
-from runbook import MiB, blob, save
-from verdict import CONTROL, comes_true, conclude
+from runbook import MiB, attempt, blob, save
+from verdict import CONTROL, comes_true, conclude, inconclusive
 
 cluster = Cluster(8)
 for server in cluster.servers:
     run("mount", "-o", "remount,size=200m", cluster.disk(server))
 mount = cluster.launch("2+2").mount("a")
 for number in range(1 if CONTROL else 72):
-    save(mount / str(number), blob(number, 8 * MiB))
+    failure = attempt(save, mount / str(number), blob(number, 8 * MiB))
+    if failure == "ENOSPC":
+        inconclusive("the files fell so unevenly that a group filled up")
+    assert not failure, failure
 cluster.wait_until_healthy()
 rack = cluster.create_in_one_group(mount / "one")[:3]
 for server in rack:

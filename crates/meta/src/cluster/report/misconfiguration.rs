@@ -7,10 +7,11 @@ use std::time::Duration;
 use protocol::cluster::Register;
 use protocol::meta::AddressError;
 use protocol::status::Rebuild;
-use protocol::{Group, ServerId};
+use protocol::{Group, Member, ServerId};
 use tokio::time::Instant;
 
 use crate::cluster::placement::most_in_one_domain;
+use crate::cluster::sites::NEARLY_FULL;
 use crate::cluster::snapshot::ClusterSnapshot;
 
 /// How long `status` shows a refused registration. A server that keeps trying is shown for as long as it does.
@@ -93,10 +94,17 @@ pub fn crowded_groups(survey: &ClusterSnapshot, rebuild: &Rebuild) -> Option<Str
         _ if most == code.losses() => "stop writes",
         _ => "leave less redundancy than planned",
     };
+    // A rebuild stops before its server is full, so a move to such a server may never end.
+    let is_short_of_room = |member: &Member| {
+        !member.formers.is_empty()
+            && survey.live(member.server).is_some_and(|it| it.report.space.percent_full() >= NEARLY_FULL)
+    };
     let remedy = if domains < code.n() {
         format!("{code} needs {} domains and there are {domains}, so add servers in new ones", code.n())
     } else if !survey.all_members_up() {
         "their seats move once every server is up".to_owned()
+    } else if roster.groups.iter().flat_map(|group| &group.members).any(is_short_of_room) {
+        "a server that is taking a seat is nearly full, so delete files or add servers".to_owned()
     } else if rebuild.seats_filling + rebuild.seats_waiting > 0 {
         "their seats are being moved".to_owned()
     } else {
