@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """What ONE mount spends on each written GiB: its CPU and its page faults, and those of the servers. The builds take turns.
 
-    bench/ceiling/mount.py --mount-cores 0-3 --other-cores 4-11 "OLD/stripeline --write-behind" "NEW/stripeline --write-behind"
+    bench/ceiling/mount.py --mount-cores 0-3 --other-cores 4-11 "OLD/stripeline" "NEW/stripeline"
 
 Each run has a new cluster on loopback. Its servers write their logs to the stand-in of drive.c, which discards them.
 With --verify they keep their data in memory instead, and other ranks then read back and check every byte. It needs root.

@@ -240,7 +240,7 @@ def main() -> int:
     parser.add_argument("--servers", type=int, default=9)
     parser.add_argument("--code", default="4+2+1")
     parser.add_argument("--mounts", type=int, default=3)
-    parser.add_argument("--synchronous", type=int, default=0, help="how many of the mounts lack --write-behind")
+    parser.add_argument("--synchronous", type=int, default=0, help="how many of the mounts have --synchronous")
     parser.add_argument("--mib", type=int, default=48, help="the largest file")
     parser.add_argument("--mishaps", nargs="+", choices=MISHAPS, default=MISHAPS)
     parser.add_argument("--faults", nargs="*", choices=SERVER_FAULTS, default=SERVER_FAULTS, help="of servers")
@@ -250,7 +250,7 @@ def main() -> int:
     parser.add_argument("--record", type=Path, default=Path(SCRATCH, "record"), help="a new directory")
     options = parser.parse_args()
     options.record.mkdir(parents=True)
-    flags = ["--write-behind", *(f"--{flag}" for flag in options.mount_flags)]
+    flags = [f"--{flag}" for flag in options.mount_flags]
     site = Site(options.record, options.servers, options.code, options.mounts, flags, options.synchronous)
     dice, is_over = random.Random(options.seed), False
 

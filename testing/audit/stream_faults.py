@@ -19,7 +19,7 @@ _TABLES = itertools.count()
 
 class Site:
     def __init__(self, record: Path, servers: int, code: str, mounts: int, flags: list[str], synchronous: int = 0) -> None:
-        """The last `synchronous` mounts lack `--write-behind`."""
+        """The last `synchronous` mounts have `--synchronous`."""
         self._events = (record / "events").open("a", buffering=1)
         self.data, self.parities, self.spares = [*map(int, code.split("+")), 0][:3]
         self.flags = flags
@@ -35,7 +35,7 @@ class Site:
         self._events.write(json.dumps({"op": op, "t": time.monotonic(), **fields}) + "\n")
 
     def mount(self, node: str) -> None:
-        flags = [it for it in self.flags if it != "--write-behind" or node not in self.synchronous]
+        flags = [*self.flags, "--synchronous"] if node in self.synchronous else self.flags
         self.cluster.mount(int(node[1:]), *flags)
 
     def directory(self, node: str) -> str:

@@ -38,7 +38,7 @@ struct stripeline_layout {
 };
 
 /* A flag for stripeline_open. Writes may then return before they are on disk, as those of write(2) do on a mount with
- * --write-behind. Every reader still sees them. Check the result of stripeline_fsync or stripeline_close. */
+ * write-behind. Every reader still sees them. Check the result of stripeline_fsync or stripeline_close. */
 #define STRIPELINE_WRITE_BEHIND (1 << 30)
 
 /* The flags and the mode are those of open(2), except that O_APPEND gives EINVAL. */

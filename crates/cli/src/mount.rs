@@ -39,17 +39,12 @@ pub struct Mount {
     /// Buffer writes to all files. If this node dies, it loses what was not yet synced
     #[arg(long)]
     buffered: bool,
-    /// Let sequential writes return before they are stored. Other nodes still read them. If this node dies, reading what was
-    /// not yet synced fails
-    // It gains: calls no longer wait for their servers. On one machine at 16+4, 1 MiB calls ran 1.5 times as fast, and 8 KiB calls
-    // over 15 times. It is off because it moves the promise of durability from each write to `fsync`, is slower for thousands
-    // of short slabs, and has open faults (journal/claims-in-use.md). Turn it on for jobs that write long slabs, and check the result of `fsync` or `close`.
-    // journal/claims.md has its rules, and journal/write-behind.md these figures.
+    /// Put every write on disk before it returns, which is slower. Otherwise sequential writes are on disk by `fsync` or `close`
+    #[arg(long, conflicts_with_all = ["buffered", "disjoint"])]
+    synchronous: bool,
+    /// Keep nothing that has been read. Otherwise files that nobody writes may take 1/32 of this node's memory
     #[arg(long)]
-    write_behind: bool,
-    /// Keep what has been read of files that nobody writes, in up to 1/32 of this node's memory
-    #[arg(long)]
-    read_cache: bool,
+    no_read_cache: bool,
     /// Like --buffered, and beside other such nodes too. You promise that no node reads or overwrites another's bytes
     /// before a sync. Not for MPI-IO
     #[arg(long)]
@@ -152,9 +147,9 @@ impl Mount {
         let mut options = client::Options {
             buffered,
             disjoint,
-            write_behind: self.write_behind.then(write_behind_memory),
+            write_behind: (!self.synchronous).then(write_behind_memory),
             read_ahead_memory: read_ahead_memory(),
-            read_cache: self.read_cache.then(|| node_memory() / 32),
+            read_cache: (!self.no_read_cache).then(|| node_memory() / 32),
             read_only: self.read_only,
             trusts_clocks: self.trust_clocks.unwrap_or_else(|| !host::may_be_frozen()),
             mount: Some(self.name()),

@@ -47,7 +47,7 @@ pub struct SetStripe {
     /// Not for MPI-IO. --buffered alone takes the promise back
     #[arg(long, conflicts_with = "no_buffered")]
     disjoint: bool,
-    /// Put every write on disk before it returns, also on mounts with --write-behind
+    /// Put every write on disk before it returns, on every mount
     #[arg(long)]
     no_buffered: bool,
     /// Print the outcome as JSON

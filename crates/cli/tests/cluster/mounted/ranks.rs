@@ -109,7 +109,7 @@ fn written_elsewhere(cluster: &Cluster, name: &str) -> (PathBuf, File) {
 
 #[test]
 fn as_root_a_nodes_first_rank_opens_a_shared_file_to_write_it_without_measuring_it() {
-    let cluster = launch(&["--write-behind", "--ignore-syncfs"]);
+    let cluster = launch(&["--ignore-syncfs"]);
     // The mount measures if it does not catch its caller asleep.
     let is_unmeasured = |round: u32| {
         let (here, _elsewhere) = written_elsewhere(&cluster, &format!("checkpoint.{round}"));
@@ -123,7 +123,7 @@ fn as_root_a_nodes_first_rank_opens_a_shared_file_to_write_it_without_measuring_
 
 #[test]
 fn as_root_a_reader_leaves_the_kernel_with_the_true_size_beside_opens_that_do_not_measure() {
-    let cluster = opened_to_users(launch(&["--write-behind", "--ignore-syncfs"]));
+    let cluster = opened_to_users(launch(&["--ignore-syncfs"]));
     for round in 0..50 {
         let (here, _elsewhere) = written_elsewhere(&cluster, &format!("file.{round}"));
         let is_done = AtomicBool::new(false);

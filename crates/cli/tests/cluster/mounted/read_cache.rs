@@ -1,4 +1,4 @@
-//! What programs see of `--read-cache`. The simulator counts its fetches, and puts it beside faults.
+//! What programs see of the read cache. The simulator counts its fetches, and puts it beside faults.
 
 use std::fs::{self, File};
 use std::os::unix::fs::{FileExt, PermissionsExt};
@@ -38,7 +38,7 @@ fn read_backwards(file: &File, size: usize) -> Vec<u8> {
 
 #[test]
 fn an_open_descriptor_sees_each_change_to_a_cached_file_from_either_node() {
-    let cluster = launch(&["--read-cache", "--trust-clocks"]);
+    let cluster = launch(&["--trust-clocks"]);
     let (paths, mount) = (on_both(&cluster, "input"), cluster.pid(harness::Node::Mount(0)).unwrap());
     let mut bytes = noise(SIZE);
     fs::write(&paths[1], &bytes).unwrap();
@@ -61,7 +61,7 @@ fn an_open_descriptor_sees_each_change_to_a_cached_file_from_either_node() {
 
 #[test]
 fn as_root_a_cached_file_stays_closed_to_a_user_who_may_not_read_it() {
-    let cluster = opened_to_users(launch(&["--read-cache", "--trust-clocks"]));
+    let cluster = opened_to_users(launch(&["--trust-clocks"]));
     let ([here, there], mount) = (on_both(&cluster, "secret"), cluster.pid(harness::Node::Mount(0)).unwrap());
     fs::write(&there, noise(SIZE)).unwrap();
     for (mode, may_read) in [(0o644, true), (0o600, false)] {

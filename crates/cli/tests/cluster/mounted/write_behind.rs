@@ -1,4 +1,4 @@
-//! What programs see of `--write-behind`. A file with far fewer records than calls was buffered.
+//! What programs see of write-behind. A file with far fewer records than calls was buffered.
 
 use std::fs::{self, File};
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
@@ -19,7 +19,7 @@ pub(super) fn write_in_calls(file: &File, start: usize, bytes: &[u8]) {
 }
 
 pub(super) fn launch_behind() -> Cluster {
-    launch(&["--write-behind", "--ignore-syncfs"])
+    launch(&["--ignore-syncfs"])
 }
 
 pub(super) fn records(cluster: &Cluster, path: &str) -> usize {

@@ -1,4 +1,4 @@
-//! Real programs on mounts with `--write-behind`: by each door, and when they are run again after their node has died.
+//! Real programs on mounts that write behind: by each door, and when they are run again after their node has died.
 
 use std::fs::{self, File};
 use std::os::unix::fs::symlink;
