@@ -572,6 +572,7 @@ proxies = start_proxies() if {*judge.DELAYS} & {*A.faults} else []
 c = Cluster(A.servers, A.code, A.deadline, A.mounts, lambda **e: note(op='exit', **e), A.disk, A.trust_clocks, A.mount_kinds, A.shipped, A.power_cuts)
 os.mkdir(c.mnt[0] + '/w'), os.chmod(c.mnt[0] + '/w', 0o777)
 if A.buffered: must(sh(f'{BIN} setstripe {c.mnt[0]}/w --buffered'))
+else: must(sh(f'{BIN} setstripe {c.mnt[0]}/w --no-buffered'))  # this judge takes a returned write to be on disk
 for folder in 'names', 'race', 'slabs', 'moving', 'cached', 'spare', 'late-names', 'jail': os.mkdir(f'{c.mnt[0]}/w/{folder}')
 for m in range(A.mounts) if {*LASTING} & {*A.faults} else []:
     os.mkdir(f'{c.mnt[0]}/w/mint{m}'), os.mkdir(f'{c.mnt[0]}/w/revisit{m}'), os.mknod(f'{c.mnt[0]}/w/revisit{m}/old')

@@ -14,6 +14,8 @@ from verdict import wait_until
 BINARY = os.environ["STRIPELINE"]
 SCRATCH = Path(os.environ["SCRATCH"])
 REPOSITORY = Path(__file__).parents[2]
+#: Most scenes stage a fault in a write that is under way, and would show nothing if that write had returned from memory.
+WRITE_BEHIND = "WRITE_BEHIND" in os.environ
 
 
 def run(*words: str | Path) -> str:
@@ -73,6 +75,7 @@ class Cluster:
         point.mkdir()
         container = ["unshare", "--pid", "--fork", "--kill-child"] if in_container else []
         flags = [f"--deadline={deadline}s", "--keep-page-limit", "--threads=2"]
+        flags += [] if WRITE_BEHIND else ["--synchronous"]
         self._spawn(name, *container, BINARY, "mount", point, *flags)
         wait_until(f"the mount {name}", lambda: os.path.ismount(point))
         return point

@@ -18,6 +18,7 @@ Examples:
   stripeline soak run --for 30m
 
   On several machines, while you break the cluster (--first-client differs on each):
+  stripeline setstripe /mnt/fs/soak --no-buffered
   stripeline soak record /mnt/fs/soak --journals /var/tmp/j --first-client 100 --for 10m --wall-clock
   Then, with every machine's journals copied below /var/tmp/all:
   stripeline soak judge /var/tmp/all --read-back /mnt/fs/soak --clock-error 20ms";
@@ -60,7 +61,8 @@ pub struct Run {
 
 #[derive(clap::Args)]
 pub struct Record {
-    /// The directory that all recorders share; empty when the first one starts
+    /// The directory that all recorders share; empty when the first one starts. Give it `setstripe --no-buffered`, because the
+    /// judge takes a write that has returned to be on disk
     dir: PathBuf,
     /// Where to keep journals: outside the mount, on a disk that keeps its power
     #[arg(long, value_name = "DIR")]

@@ -46,6 +46,10 @@ impl Hardware {
     }
 }
 
+fn is_buffered(plan: &Plan) -> bool {
+    plan.mount_flags.iter().any(|flag| flag == "--buffered")
+}
+
 /// One process of the load.
 struct Job {
     process: Child,
@@ -85,8 +89,17 @@ impl Trial {
         Ok(trial)
     }
 
-    /// Starts a cluster, with no load yet.
-    pub fn idle(binary: &Path, plan: Plan, hardware: Hardware) -> Result<Trial> {
+    /// Starts a cluster, with no load yet. Unless its mounts are `--buffered` they are synchronous, so that the trial shows
+    /// that a write is on disk when it returns.
+    pub fn idle(binary: &Path, mut plan: Plan, hardware: Hardware) -> Result<Trial> {
+        if !is_buffered(&plan) {
+            plan.mount_flags.push("--synchronous".into());
+        }
+        Trial::writing_behind(binary, plan, hardware)
+    }
+
+    /// Like [`Trial::idle`], on mounts that write behind. The judge allows for no loss, so no mount may fail.
+    pub fn writing_behind(binary: &Path, plan: Plan, hardware: Hardware) -> Result<Trial> {
         if let Some(obstacle) = hardware.obstacle() {
             bail!(obstacle);
         }
@@ -120,7 +133,7 @@ impl Trial {
     }
 
     pub(crate) fn is_buffered(&self) -> bool {
-        self.cluster.plan().mount_flags.iter().any(|flag| flag == "--buffered")
+        is_buffered(self.cluster.plan())
     }
 
     fn journals(&self) -> PathBuf {
