@@ -57,8 +57,19 @@ fn a_rack_of_four_of_64_servers_is_lost_during_a_checkpoint_and_rebuilt_at_the_d
 
 #[test]
 fn at_16_and_4_checkpoints_go_on_beside_three_frozen_servers_which_then_heal() -> Result<()> {
-    // The grace is never over, so a call that waited for one of the three would fail.
-    let mut trial = start(21, 21, PATIENT, "16+4")?;
+    go_on_beside_three_frozen_servers(start(21, 21, PATIENT, "16+4")?)
+}
+
+#[test]
+fn so_do_checkpoints_that_are_written_behind_onto_spare_seats() -> Result<()> {
+    let plan = Plan { servers: 29, domains: Some(29), code: Some("16+4+8".into()), ..plan(&[PATIENT]) };
+    let mut trial = Trial::writing_behind(binary(), plan, PLAIN)?;
+    trial.start_load()?;
+    go_on_beside_three_frozen_servers(trial)
+}
+
+/// The grace is never over, so a call that waited for one of the three would fail.
+fn go_on_beside_three_frozen_servers(mut trial: Trial) -> Result<()> {
     let (voters, others) = voters_and_others(&trial)?;
     let frozen = [voters[0], others[0], others[1]];
     strike_during_checkpoints(&mut trial, |trial| {
@@ -67,7 +78,7 @@ fn at_16_and_4_checkpoints_go_on_beside_three_frozen_servers_which_then_heal() -
     trial.await_progress()?;
     frozen.into_iter().for_each(|node| trial.cluster.resume(node));
     trial.conclude()?;
-    // Every group has at least three of these, so what the frozen ones skipped is needed now.
+    // Every group has at least three of these among its seats, so what the frozen ones skipped is needed now.
     verify_without(&mut trial, [others[2], others[3], others[4], others[5]])
 }
 
