@@ -142,8 +142,8 @@ impl Client {
                 has_fenced,
                 shortens_by,
             };
-            let asked = Instant::now();
-            match self.meta().with_deadline(Some(self.truncate_deadline())).call(call).await? {
+            let (link, asked) = (self.meta().with_deadline(Some(self.truncate_deadline())), Instant::now());
+            match self.session().call_with_origin(&link, call).await? {
                 Ok(Some(bar)) => return Ok(bar),
                 Ok(None) => {
                     *left =

@@ -9,13 +9,14 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use protocol::history::Era;
 use protocol::namespace::{
-    Answer, Author, Credentials, FenceWriters, JobRun, LEASE_TIME, LeaseId, Origin, Place, Point, Process,
+    Author, Credentials, FenceWriters, JobRun, LEASE_TIME, LeaseId, Origin, Place, Point, Process, Request,
 };
+use protocol::wire::Call;
 use protocol::{ClientId, FencingToken, FileId};
 use serde::{Deserialize, Serialize};
 
 use super::{Session, State};
-use crate::{Error, Liveness, Result};
+use crate::{Error, Liveness, MetaLink, Result};
 
 /// Beyond this many, the two oldest gaps count as one.
 const GAPS_MAX: usize = 32;
@@ -205,10 +206,19 @@ impl Session {
 
     /// Sends a [`FenceWriters`] for the current caller. It may have to wait for a silent writer's lease.
     pub(crate) async fn fence_writers(&self, file: FileId) -> Result<()> {
-        let origin = Some(self.origin(None, None).await?);
-        let (root, request) = (Credentials::ROOT, FenceWriters(file).into());
-        let reply = Box::pin(self.despite_a_lapse(self.patient.send_as(&root, request, origin))).await??;
-        Ok(protocol::wire::decode::<Answer<()>>(&reply).map_err(crate::MetaError::from)??)
+        Ok(Box::pin(self.despite_a_lapse(self.call_with_origin(&self.patient, FenceWriters(file))))
+            .await???)
+    }
+
+    /// Sends a request as root, once, and tells the service which process it is for.
+    pub(crate) async fn call_with_origin<C: Call<Request = Request>>(
+        &self,
+        link: &MetaLink,
+        call: C,
+    ) -> Result<C::Reply> {
+        let origin = Box::pin(self.origin(None, None)).await?;
+        let reply = link.send_as(&Credentials::ROOT, call.into(), Some(origin)).await?;
+        Ok(protocol::wire::decode(&reply).map_err(crate::MetaError::from)?)
     }
 
     /// The origin of the attempt that follows `last`. It fails if the caller has gone.

@@ -8,6 +8,7 @@
 //!
 //! Even a write that shares the lock keeps an `fsync` or a rename waiting. So one that is slow is answered in the same way,
 //! but only if other users are active, since a caller is killed if the mount dies just as its hold begins.
+//! So is one that has overtaken other ranks' truncates, because a node's ranks would otherwise truncate and write one by one.
 
 use std::collections::HashMap;
 use std::io;
@@ -33,6 +34,7 @@ use crate::failed_writes::Manner;
 use crate::failure::Failure;
 use crate::kernel::files::Files;
 use crate::kernel::open_files::SharedPosition;
+use crate::kernel::size::state::KernelSize;
 use crate::kernel::write::{Placement, Write};
 use crate::limits::recent_users::RecentUsers;
 
@@ -107,10 +109,11 @@ impl EarlyAnswers {
             true => self.recent_users.share_the_mount(),
             false => {
                 let is_old = self.files.connection.has_parallel_writes.get() != Some(&true);
-                self.files
-                    .inodes
-                    .size(node, |it| it.writers > 1 && (is_old || it.is_limited && it.has_use_for_far()))
-                    == Some(true)
+                let takes_turns = |it: &mut KernelSize| {
+                    it.writers > 1
+                        && (is_old || it.is_limited && it.has_use_for_far() || it.is_resize_queued())
+                };
+                self.files.inodes.size(node, takes_turns) == Some(true)
             }
         };
         let is_plain = async {

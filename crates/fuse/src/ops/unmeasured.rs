@@ -8,8 +8,7 @@
 //! its own. While the file is open for writing here, the end of each write does the same, and the mount allows for that. For a file
 //! that is not open, the reply counts as an [invalidation](crate::kernel::dentry::modes), so a reader's new size is then made sure of.
 //!
-//! That second case, and lookups in a directory with no lease, act only with `--write-behind`, because they have had no independent
-//! testing. An earlier form gave mappings `SIGBUS`. See `journal/leader-throughput.md`.
+//! An earlier form gave mappings `SIGBUS`. See `journal/leader-throughput.md`.
 
 use fuser::INodeNo;
 
@@ -20,8 +19,7 @@ use crate::volume::Volume;
 impl Volume {
     /// Whether the lookup of a file that has writers may go without measuring it. The reply must then repeat the kernel's size.
     pub(crate) async fn may_find_unmeasured(&self, caller: &Caller, node: INodeNo) -> bool {
-        self.has_write_behind()
-            && !caller.is_ours()
+        !caller.is_ours()
             && matches!(Box::pin(Call::soon(caller)).await, Ok(Some(call)) if call.opens_only_to_overwrite())
             && (self.files.inodes.size(node, |_| ()).is_none() || self.take_unmeasured_size(node).is_some())
     }
@@ -47,15 +45,8 @@ impl Volume {
         let inodes = &self.files.inodes;
         let size = match inodes.is_open(node) {
             true => self.size_to_repeat(node),
-            false if self.has_write_behind() => {
-                inodes.size(node, |size| size.likely().filter(|_| size.is_set_by_replies())).flatten()
-            }
-            false => None,
+            false => inodes.size(node, |size| size.likely().filter(|_| size.is_set_by_replies())).flatten(),
         };
         size.filter(|_| !self.files.is_guarded(node))
-    }
-
-    fn has_write_behind(&self) -> bool {
-        self.client.servers().options().write_behind.is_some()
     }
 }

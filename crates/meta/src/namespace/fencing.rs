@@ -65,6 +65,21 @@ impl Fencing<'_> {
         Ok(called.ok().transpose()?.is_some())
     }
 
+    /// Whether a truncate needs no [`Self::fence_writers`] for the file's live writers, because all have answered promptly and none
+    /// is of an earlier run. The caller must go on to confirm the lead, and to look for lapsed writers.
+    pub async fn may_truncate_at_once(
+        &self,
+        file: FileId,
+        truncater: LeaseId,
+        actor: Option<Actor>,
+    ) -> Result<bool, NotLeader> {
+        Ok(self.may_write_at_once(file, truncater, actor).await? && !self.has_earlier_run(file, actor)?)
+    }
+
+    fn has_earlier_run(&self, file: FileId, actor: Option<Actor>) -> Result<bool, NotLeader> {
+        actor.map_or(Ok(false), |actor| self.leader.peek(|tables| runs::must_fence(tables, file, &actor)))
+    }
+
     /// A rank that joins the others of its job takes nothing over, and so does not wait for them: see [`openers`].
     async fn call_roll(
         &self,
@@ -122,8 +137,8 @@ impl Fencing<'_> {
         actor: Option<Actor>,
     ) -> Result<Bytes, NotLeader> {
         self.call_roll(file, None, actor).await?;
-        if let Some(actor) = actor
-            && self.leader.peek(|tables| runs::must_fence(tables, file, &actor))?
+        if self.has_earlier_run(file, actor)?
+            && let Some(actor) = actor
         {
             self.propose(None, Change::FenceEarlierRuns(file, actor)).await?;
         }

@@ -286,7 +286,10 @@ impl Service {
             Request::FindUnwitnessedCut(call) => {
                 return Ok(wire::encode(&self.cluster.find_unwitnessed_cut(call).await?));
             }
-            Request::RaiseBar(call) => {
+            Request::RaiseBar(mut call) => {
+                if let Some(lease) = call.lease.filter(|_| !call.has_fenced && asker.origin.is_some()) {
+                    call.has_fenced = fencing.may_truncate_at_once(call.id, lease, actor).await?;
+                }
                 return Ok(wire::encode(&Box::pin(self.raise_bar(&caller, call)).await?));
             }
             Request::RenewLease(call) => {

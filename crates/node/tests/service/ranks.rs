@@ -1,6 +1,6 @@
 //! The ranks of a job on one node make the same call at the same moment, and share their requests.
 
-use client::namespace::{Changes, Credentials, OpenOptions, Permissions, ROOT};
+use client::namespace::{Changes, Credentials, Describe, OpenOptions, Permissions, ROOT};
 use client::{Client, Handle, MetaLink};
 use futures::FutureExt;
 use futures::future::{join_all, try_join_all};
@@ -123,6 +123,29 @@ fn ranks_that_open_a_file_to_empty_it_share_their_truncates() {
         let handles = handles.unwrap();
         try_join_all(handles.iter().zip(0..).map(|(handle, rank)| handle.write(rank, b"x"))).await.unwrap();
         assert_eq!(handle.read(0, 100).await.unwrap(), "x".repeat(RANKS));
+    });
+}
+
+#[test]
+fn nodes_that_truncate_a_file_together_ask_for_one_bar_each_and_commit_no_fence() {
+    const NODES: u64 = 24;
+    scenario(async |site| {
+        let link = site.cluster(5).await;
+        let (_writer, elsewhere) = written_elsewhere(site).await;
+        let open = async |index| node(site, &format!("n{index}")).await.open(elsewhere.id()).await.unwrap();
+        let handles = join_all((0..NODES).map(open)).await;
+        elsewhere.write(100, b"beyond").await.unwrap();
+        let position =
+            async || link.call(Describe(ROOT)).await.map(|_| link.last_heard().position.0).unwrap();
+        let before = position().await;
+        let truncates = try_join_all(handles.iter().map(|handle| handle.set_attributes(to_size(10))));
+        let (counts, truncated) = requests_in(&link, ["RaiseBar", "FenceWriters"], truncates).await;
+        truncated.unwrap();
+        assert_eq!(counts, [NODES, 0]);
+        // Each node commits its own truncate. A bar, its cut's completion and a witness are committed once for all that share them.
+        let commits = position().await - before;
+        assert!((NODES..NODES + 12).contains(&commits), "{commits}");
+        assert_eq!(elsewhere.measure().await.unwrap().size, 10);
     });
 }
 

@@ -448,7 +448,8 @@ pub struct RaiseBar {
     pub lease: Option<LeaseId>,
     /// How many bars this call has had that were lifted before it could use them. Each makes the next stand longer.
     pub missed: u8,
-    /// Whether this call has sent a [`FenceWriters`]. It must, if the file has another client's writer.
+    /// Whether this call has sent a [`FenceWriters`]. It must if the file has another client's writer, unless the request has an
+    /// [`Origin`] and the service hears from all those writers promptly.
     pub has_fenced: bool,
     /// By how much the client has found the file to be longer than this, if it is neither shorter nor empty. Full servers go by that.
     pub shortens_by: Option<u64>,

@@ -8,6 +8,9 @@
 //! A node's ranks wait in line for that lock, and each refresh asks every server of the file. So a rank makes none if an earlier
 //! rank's began after its own call, and no program has been answered since. Every `stat` under way has then either found a size
 //! that is older than the kernel's, or has yet to be answered.
+//!
+//! A rank that writes as soon as its truncate has returned usually gets the lock ahead of those that wait. Such a write leaves the
+//! size near, because to lower a far one costs the next rank a refresh after all. It is also [answered early](crate::kernel::early_answers).
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};

@@ -98,6 +98,9 @@ impl Files {
             _ if room == 0 => {
                 let first =
                     caller.previous.filter(|(step, _)| matches!(step, Step::Probed(it, _) if *it == node));
+                if call.is_some_and(|call| call.number == libc::SYS_ftruncate || call.is_open()) {
+                    self.inodes.size(node, |size| size.note_resize_probe(first.is_some()));
+                }
                 self.trails.leave(caller, Step::Probed(node, first.map(|(_, when)| when)));
                 return Ok(vec![0]);
             }

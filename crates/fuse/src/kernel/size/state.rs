@@ -33,6 +33,9 @@ pub(crate) const FAR: u64 = 3 << 61;
 /// Each `stat` of a file that grows elsewhere adds a size that the kernel may hold, until this node writes past it.
 const GIVEN_SIZES_MAX: usize = 1024;
 
+/// A resize that waits for the inode's lock is overtaken by one write at a time. After this many, its caller has probably been killed.
+const OVERTAKING_WRITES_MAX: usize = 4;
+
 /// What a write's offset shows.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Offset {
@@ -107,6 +110,9 @@ pub(crate) struct KernelSize {
     /// See [`super::resizes`].
     pub refreshed: Option<Instant>,
     pub last_shown: Option<Instant>,
+    /// How many resizes seem to be waiting for the inode's lock, and how many writes have had it since one of them came or got it.
+    queued_resizes: usize,
+    overtaking_writes: usize,
     /// Whether replies are to leave the kernel with the far size.
     is_far: bool,
     may_be_far: bool,
@@ -204,6 +210,17 @@ impl KernelSize {
         self.holder == Some(Holder::Resize)
     }
 
+    /// For each of the two probes before a resize. The kernel takes the inode's lock between them.
+    pub(crate) fn note_resize_probe(&mut self, has_lock: bool) {
+        self.queued_resizes = self.queued_resizes.saturating_add_signed(if has_lock { -1 } else { 1 });
+        self.overtaking_writes = 0;
+    }
+
+    /// A guess, on which only speed depends: see [`super::resizes`].
+    pub(crate) fn is_resize_queued(&self) -> bool {
+        self.queued_resizes > 0 && self.overtaking_writes <= OVERTAKING_WRITES_MAX
+    }
+
     /// Whether a call that takes its result from the kernel's size may still hold the inode's lock.
     pub(crate) fn may_be_in_use(&self) -> bool {
         matches!(self.holder, Some(Holder::Seek | Holder::Resize))
@@ -265,7 +282,9 @@ impl KernelSize {
     ///
     /// `is_quiet` says that no append can be on its way with a near offset.
     pub(crate) fn rise(&mut self, is_quiet: bool, random: impl FnOnce() -> u64) -> Option<u64> {
-        if !self.suits_far() || self.may_be_in_use() || self.is_surely_far() {
+        // Parallel writers only go faster with a far size, and the next resize would have to lower it again.
+        let is_premature = self.is_resize_queued() && !self.is_far_wanted && !self.may_be_far;
+        if !self.suits_far() || self.may_be_in_use() || self.is_surely_far() || is_premature {
             return None;
         }
         // A store only raises, so a far size that the kernel may still hold is used again.
@@ -303,6 +322,7 @@ impl KernelSize {
     pub(crate) fn note_write(&mut self, end: u64) {
         self.note_lock(None);
         self.writing = Some(end);
+        self.overtaking_writes += 1;
     }
 
     pub(crate) fn end_write(&mut self) {
@@ -368,6 +388,7 @@ impl KernelSize {
         (self.must_fall_to, self.has_had_parallel_writers, self.pattern) = (None, false, Pattern::Unknown);
         (self.is_far, self.is_far_wanted, self.needs_near) = (false, false, false);
         (self.is_limited, self.has_blind_caller, self.lag, self.writing) = (false, false, None, None);
+        self.queued_resizes = 0;
     }
 
     pub(crate) fn classify(&self, offset: u64) -> Offset {
@@ -501,6 +522,17 @@ mod tests {
             size.note_lock(None);
             assert!(rise(&mut size, true).is_some() && size.is_surely_far());
         }
+    }
+
+    #[test]
+    fn parallel_writers_get_the_far_size_once_no_resize_waits_or_its_caller_seems_dead() {
+        let writes_until_far = |served: usize| {
+            let mut size = KernelSize { is_far_wanted: false, has_had_parallel_writers: true, ..written() };
+            (0..2).for_each(|_| size.note_resize_probe(false));
+            (0..served).for_each(|_| size.note_resize_probe(true));
+            (1..100).find(|_| (size.note_write(20), rise(&mut size, true)).1.is_some())
+        };
+        assert_eq!([1, 2].map(writes_until_far), [Some(OVERTAKING_WRITES_MAX + 1), Some(1)]);
     }
 
     #[test]

@@ -50,8 +50,14 @@ pub struct Bars {
     pub stamped: BTreeSet<GroupId>,
     /// The files on which servers report a bar of an earlier era. They refuse a new one until that has ended.
     pub forgotten: BTreeSet<FileId>,
-    /// Callers that want different lengths take turns, so that they do not all propose a bar at once.
-    queues: BTreeMap<FileId, Weak<tokio::sync::Mutex<()>>>,
+    queues: BTreeMap<(FileId, Errand), Weak<tokio::sync::Mutex<()>>>,
+}
+
+/// What a file's callers take turns at, so that they do not all propose it at once.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Errand {
+    RaiseBar,
+    Witness(Generation),
 }
 
 impl Bars {
@@ -83,9 +89,9 @@ impl Bars {
         self.queues.retain(|_, queue| queue.strong_count() > 0);
     }
 
-    fn queue(&mut self, file: FileId) -> Arc<tokio::sync::Mutex<()>> {
-        let queue = self.queues.get(&file).and_then(Weak::upgrade).unwrap_or_default();
-        self.queues.insert(file, Arc::downgrade(&queue));
+    pub fn queue(&mut self, file: FileId, errand: Errand) -> Arc<tokio::sync::Mutex<()>> {
+        let queue = self.queues.get(&(file, errand)).and_then(Weak::upgrade).unwrap_or_default();
+        self.queues.insert((file, errand), Arc::downgrade(&queue));
         queue
     }
 }
@@ -157,7 +163,7 @@ impl Service {
         if let Some(bar) = self.pending(file)?.as_ref().and_then(bar_to_join) {
             return Ok(Some(bar));
         }
-        let queue = self.bars.lock().queue(file);
+        let queue = self.bars.lock().queue(file, Errand::RaiseBar);
         let _turn = queue.lock().await;
         let mut has_proposed = false;
         loop {

@@ -15,6 +15,7 @@ use protocol::namespace::{FindUnwitnessedCut, WitnessCut};
 use protocol::{FileId, Generation};
 use serde::{Deserialize, Serialize};
 
+use super::bars::Errand;
 use super::cuts;
 use crate::NotLeader;
 use crate::cluster::tables::UNWITNESSED;
@@ -74,6 +75,8 @@ impl Service {
     /// Serves [`WitnessCut`]. Callers that shared a cut need only one entry in the log.
     pub async fn witness_cut(&self, WitnessCut { id, generation }: WitnessCut) -> Result<(), NotLeader> {
         let find = |tables: &Tables| newest_without(tables, id, &(generation..=generation));
+        let queue = self.bars.lock().queue(id, Errand::Witness(generation));
+        let _turn = queue.lock().await;
         if self.leader.peek(find)?.is_some() {
             self.leader.propose(None, Command::WitnessCut(id, generation)).await?;
         }
