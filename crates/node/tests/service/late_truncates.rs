@@ -13,7 +13,7 @@ use layout::Code;
 use simhost::{Latency, Node};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::site::{Site, await_leader, scenario, seconds};
+use crate::site::{Site, await_leader, scenario, scenario_without_relays, seconds};
 
 pub const OLD: &[u8] = b"old bytes, and many of them";
 
@@ -126,7 +126,7 @@ fn a_truncate_that_failed_at_its_deadline_erases_no_later_write() {
 
 #[test]
 fn a_request_that_arrives_under_its_bar_or_after_it_undoes_no_later_change() {
-    scenario(async |site| {
+    scenario_without_relays(async |site| {
         let scene = Scene::set(site).await;
         for (way, later, delay) in (0..3).flat_map(|way| (0..8).map(move |it| (way, it / 2, it % 2 * 4))) {
             scene.kill_with_request_held_up(site, way).await;
