@@ -118,7 +118,7 @@ impl Mount<'_> {
 
     /// Writes one rank's slab until the deadline, and returns the number of its records.
     async fn write(&self, user: u32, rank: u64, mode: WriteMode, deadline: Instant) -> Result<usize> {
-        let (mut marks, mut usual_time, mut count) = (Vec::new(), Duration::ZERO, 0);
+        let (mut marks, mut count) = (Vec::new(), 0);
         let mut waits = Vec::new();
         while Instant::now() < deadline {
             let offset = (rank + 1) * SLAB + count as u64 * u64::from(self.record_bytes);
@@ -143,7 +143,6 @@ impl Mount<'_> {
                 mode,
                 token: Some(Default::default()),
                 cut: None,
-                usual_time,
                 is_write_back: false,
             };
             let answer: Answer<Ack> =
@@ -157,7 +156,7 @@ impl Mount<'_> {
                 tentative: holders,
                 receipts: Default::default(),
             });
-            (usual_time, count) = ((usual_time * 7 + asked.elapsed()) / 8, count + 1);
+            count += 1;
             if user == SECOND_USER {
                 waits.push(asked.elapsed());
                 tokio::time::sleep(SECOND_USERS_PAUSE).await;

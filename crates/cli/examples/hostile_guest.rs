@@ -116,7 +116,6 @@ impl Guest {
                 token: Some(Default::default()),
                 cut: None,
                 is_write_back: false,
-                usual_time: Default::default(),
             };
             let ack = self.call(group, Seat(seat as u8), Right::Write, write, fragments[seat].clone()).await;
             Some((Seat(seat as u8), ack.ok()?.receipt))

@@ -528,7 +528,6 @@ impl Flight {
             cut: self.cut,
             is_write_back: self.is_write_back,
             token: self.token,
-            usual_time: self.usual_time,
         };
         slot.deferral = None;
         if write.mode.has_bulk() && self.is_booked(&slot.fragment) {

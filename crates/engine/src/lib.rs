@@ -199,13 +199,6 @@ impl Engine {
         self.shared.stay_responsive();
     }
 
-    /// Says how long a writer's calls usually take in all. A busy log may keep its commits a part of that apart.
-    pub fn note_latency(&self, latency: std::time::Duration) {
-        let (sum, count) = &mut *self.shared.latencies.lock();
-        *sum += latency.min(wal::spacing::LATENCY_MAX);
-        *count = count.saturating_add(1);
-    }
-
     /// Has the space of all that is freed so far come back within seconds, even during a burst of writes.
     pub fn hurry_sweep(&self) {
         let mut state = self.shared.state.lock();

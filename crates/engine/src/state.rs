@@ -164,8 +164,6 @@ pub(crate) struct Shared {
     wanted: AtomicU64,
     /// How many callers have asked for a commit since the last one began.
     waiters: AtomicU64,
-    /// The sum and the number of the latencies that writers have named since the last commit began.
-    pub latencies: Mutex<(std::time::Duration, u32)>,
     /// Wake-ups are not coalesced before the batch with this number is committed.
     responsive_until: AtomicU64,
     /// Raised after each commit and checkpoint.
@@ -199,7 +197,6 @@ impl Shared {
             provision: Provision::default(),
             wanted: AtomicU64::default(),
             waiters: AtomicU64::default(),
-            latencies: Mutex::default(),
             responsive_until: AtomicU64::default(),
             progress: Signal::default(),
             commit_due: Signal::default(),
@@ -251,11 +248,6 @@ impl Shared {
 
     pub(crate) fn may_coalesce(&self) -> bool {
         self.committed().lsn.0 >= self.responsive_until.load(Ordering::Relaxed)
-    }
-
-    /// Whether [`Self::stay_responsive`] has been called since about when the last commit began.
-    pub(crate) fn has_recent_reader(&self) -> bool {
-        self.committed().lsn.0 + RESPONSIVE_BATCHES <= self.responsive_until.load(Ordering::Relaxed) + 1
     }
 
     pub(crate) fn commit_urgency(&self, state: &State) -> Urgency {

@@ -249,8 +249,6 @@ pub struct Write {
     pub token: Option<FencingToken>,
     /// The file's newest cut when its writer last widened it. This group may not have been sent that, so a member stores it.
     pub cut: Option<Truncation>,
-    /// How long this group's members usually take to answer the writer. A busy one may gather writes for a part of that.
-    pub usual_time: std::time::Duration,
     /// Its bytes are a mapping's. The member tells the watchers of mapped pages, but does not wait for them, because the
     /// writer will send [`TellWatchers`]. A guest cannot ask for that.
     pub is_write_back: bool,

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use host::{BLOCK, DiskFile};
-use tokio::time::{Instant, sleep, timeout, timeout_at};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::disk::aligned::AlignedBuffer;
 use crate::disk::blocks::{block_floor, read_or_zeros};
@@ -24,7 +24,6 @@ use crate::wal::coalescing::Coalescing;
 use crate::wal::ids::Lsn;
 use crate::wal::prealloc::Prealloc;
 use crate::wal::receipts::{Receipt, Receipts};
-use crate::wal::spacing::Spacing;
 use crate::wal::stamps;
 
 /// A blocking job goes on to further batches without a hand-off, up to this many.
@@ -44,7 +43,6 @@ pub(crate) struct Writer {
     receipts: Receipts,
     prealloc: Prealloc,
     coalescing: Coalescing,
-    spacing: Spacing,
 }
 
 pub(crate) async fn run(shared: Arc<Shared>) {
@@ -65,11 +63,7 @@ async fn keep_committing(shared: &Arc<Shared>) -> Result<Infallible> {
             if writer.commits_in_place(shared) {
                 shared.host.pause_thread(writer.coalescing.pause()).await;
             }
-            if let Some(start) = writer.spacing.admit(Instant::now()).filter(|_| may_wait(shared)) {
-                _ = timeout_at(start, shared.commit_due.until(|| !may_wait(shared))).await;
-            }
             writer = commit_patiently(shared, writer).await?;
-            writer.spacing.is_backlogged = urgency() == Urgency::Now;
             let next = timeout(
                 shared.options.end_marker_delay,
                 shared.commit_due.until(|| urgency() == Urgency::Now),
@@ -122,7 +116,6 @@ impl Writer {
             receipts,
             prealloc: Prealloc::default(),
             coalescing: Coalescing::default(),
-            spacing: Spacing::default(),
         })
     }
 
@@ -172,8 +165,6 @@ impl Writer {
         let in_place = self.commits_in_place(shared);
         for round in 0..BATCHES_PER_JOB {
             let Some((batch, indexed)) = next_batch(shared, round == 0) else { break };
-            let (sum, count) = std::mem::take(&mut *shared.latencies.lock());
-            self.spacing.note_start(Instant::now(), sum.checked_div(count));
             self.coalescing.note_batch(shared.take_waiters(), batch.outline.length());
             if let Err(error) = self.append(shared, &batch, indexed) {
                 shared.state.lock().sealed.push_front(batch);
@@ -183,9 +174,6 @@ impl Writer {
             shared.note_committed(batch.outline.end());
             if in_place {
                 // The writes that have arrived meanwhile are still in their sockets, and belong in the next batch.
-                break;
-            }
-            if self.spacing.is_early(Instant::now()) && may_wait(shared) {
                 break;
             }
         }
@@ -218,11 +206,6 @@ impl Writer {
         self.file = (!outline.ends_segment).then_some(file);
         shared.directory.check()
     }
-}
-
-/// Whether no reader needs the next commit soon, and its batch has room for more.
-fn may_wait(shared: &Shared) -> bool {
-    !shared.has_recent_reader() && shared.state.lock().sealed.is_empty()
 }
 
 /// Also says where the last checkpoint is.

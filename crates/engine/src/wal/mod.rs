@@ -14,5 +14,4 @@ pub(crate) mod receipts;
 pub(crate) mod replay;
 pub(crate) mod salvage;
 pub(crate) mod segments;
-pub(crate) mod spacing;
 pub(crate) mod stamps;

@@ -1,4 +1,4 @@
-//! During a burst of writes, commits are kept apart. Space comes back afterwards, unless the disk is short of it or too much has died.
+//! Space comes back only after a burst of writes, unless the disk is short of it or too much has died.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -51,29 +51,5 @@ fn a_burst_at_most_doubles_the_log() {
     simulate(0, async |node| {
         let (most, left) = overwrite(&node, 1 << 40, 3 * LIVE_MIB, false).await;
         assert!(most < 2 * LIVE_MIB + 10 && left == LIVE_MIB, "{most} and {left} MiB");
-    });
-}
-
-#[test]
-fn a_reader_hastens_only_the_commits_that_it_may_wait_for() {
-    simulate(0, async |node| {
-        node.set_ordered(true);
-        let engine = open_with(&node, Options::default()).await.unwrap();
-        let syncs_with_a_read_every = async |period: u32| {
-            let before = node.syncs();
-            for nth in 0..1000 {
-                engine.note_latency(Duration::from_millis(80));
-                engine.lock().append_blob(Bytes::from_static(b"data")).unwrap();
-                let lsn = engine.lock().lsn();
-                engine.request_commit(lsn);
-                if nth % period == 0 {
-                    engine.stay_responsive();
-                }
-                sleep(Duration::from_millis(1)).await;
-            }
-            node.syncs() - before
-        };
-        let (seldom, always) = (syncs_with_a_read_every(100).await, syncs_with_a_read_every(1).await);
-        assert!(3 * seldom < always, "{seldom} and {always} syncs");
     });
 }

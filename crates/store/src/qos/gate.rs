@@ -89,7 +89,6 @@ impl Server {
         fragment: Bulk,
         responder: Responder,
     ) {
-        self.engine.note_latency(write.usual_time);
         let is_long = write.marks.len() > MARKS_PER_TURN && self.shares.is_contended_for(share.user);
         let is_plain = write.priority == Priority::Client && !is_long && self.leased_registration().is_some();
         let arrival = Arrival { share, mount, write, fragment, began: Instant::now(), responder };

@@ -308,7 +308,6 @@ async fn confirm_offers(context: &ShardContext, open: &mut Vec<Finding>) {
             token: None,
             cut: None,
             is_write_back: false,
-            usual_time: Default::default(),
         };
         tracing::debug!(rare = Cue::OfferConfirmedByAMember.text(), %seat, header = ?write.header);
         timeout(POLL, context.ask(seat, write, Bytes::new()))

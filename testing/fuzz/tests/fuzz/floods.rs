@@ -56,7 +56,6 @@ fn a_pile_of_unfinished_writes_is_settled_and_never_sent() {
                 token: Some(Default::default()),
                 cut: None,
                 is_write_back: false,
-                usual_time: Default::default(),
             };
             ask_one(&site, write, vec![stripe.encode(&[7])[0].clone()]).await.expect("it is stored");
         }

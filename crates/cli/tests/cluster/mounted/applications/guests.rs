@@ -142,7 +142,6 @@ impl Guest {
             token: Some(Default::default()),
             cut: None,
             is_write_back: false,
-            usual_time: Default::default(),
         };
         self.call(seat, write, header.stripe.encode(&[0; 100]).swap_remove(seat.index())).await
     }
@@ -334,7 +333,6 @@ async fn no_record_of_a_guest_stops_the_writes_of_the_preload_library() {
             token: None,
             cut: None,
             is_write_back: false,
-            usual_time: Default::default(),
         };
         servers.ask(&guest.group, seat, write, fragment).await.unwrap();
     }
@@ -410,7 +408,6 @@ async fn a_guest_cannot_disturb_a_group() {
                 token: Some(Default::default()),
                 cut: None,
                 is_write_back: false,
-                usual_time: Default::default(),
             })
             .await,
         guest.refusal(Measure::size(guest.file(), vec![at; 2])).await,

@@ -155,7 +155,6 @@ impl User {
             token: Some(Default::default()),
             cut: None,
             is_write_back: false,
-            usual_time: Default::default(),
         };
         let fragment = header.stripe.encode(&vec![byte; header.range().len()]).swap_remove(seat.index());
         self.call(seat, write, fragment).await
