@@ -198,6 +198,7 @@ impl Server {
         let Envelope { user, mount, body, .. } = envelope;
         let (user, request) = match self.check_mount(mount).and_then(|()| within_limits(body)) {
             Ok(Request::Write(write)) => (write.header.user, Request::Write(write)),
+            Ok(Request::Reserve(claim)) => (claim.header.user, Request::Reserve(claim)),
             Ok(request) => (user, request),
             Err(refusal) => return responder.send(refuse(refusal)),
         };
