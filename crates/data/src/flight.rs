@@ -326,6 +326,7 @@ impl Sender {
                 }
                 None => {}
             }
+            flight.state.lock().latest.into_iter().for_each(|at| round.note_progress(at));
             let hedge = async {
                 match confirm_at {
                     Some(time) => sleep_until(time).await,

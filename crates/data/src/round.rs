@@ -1,9 +1,9 @@
 //! One exchange with the members of a group, all in one epoch.
 //!
 //! A round never gives up by itself. It ticks, so that its owner can ask others or ask again, and it ends
-//! when it hears of a later epoch. While it is stuck it looks for one, by probing the members.
+//! when it hears of a later epoch. While it is stuck it looks for one, by probing the group's core.
 //!
-//! Under overload all of a process's rounds are stuck, and a probe from each to each member would add to the load. So the
+//! Under overload many of a process's rounds are stuck, and a probe from each to each member would add to the load. So the
 //! rounds take turns: a server has one probe at a time from this process, and then a rest. What one round learns, all see.
 
 use std::pin::Pin;
@@ -27,7 +27,7 @@ use crate::{Error, Servers};
 use link::peer::{Reply, RpcError};
 
 const LONGEST_PAUSE: Duration = Duration::from_millis(500);
-/// After this long, a round asks at each tick whether the group has moved on.
+/// After this long with no member's first answer, a round asks at each tick whether the group has moved on.
 const STUCK: Duration = Duration::from_secs(1);
 /// How long a server is left alone after a probe that brought no news.
 const PROBE_REST: Duration = Duration::from_millis(400);
@@ -191,16 +191,21 @@ impl<'a, C: Call<Request = Request>> Round<'a, C> {
         }
     }
 
+    /// For an exchange that goes on beside it: a member gave its first answer at this time.
+    pub(crate) fn note_progress(&mut self, at: Instant) {
+        self.latest = Some(at.saturating_duration_since(self.began));
+    }
+
     fn tick(&mut self) -> Result<Event<C::Reply>, Stop> {
-        let group = &self.roster.group;
+        let (group, progress) = (&self.roster.group, self.began + self.latest.unwrap_or_default());
         if self.servers.roster(group.id)?.group.epoch > group.epoch {
             return Err(Stop::Again);
         }
-        if self.began.elapsed() >= self.servers.fit_to_deadline(STUCK) {
-            group.code.seats().for_each(|seat| self.probe_in_turn(seat));
+        if progress.elapsed() >= self.servers.fit_to_deadline(STUCK) {
+            group.code.core().seats().for_each(|seat| self.probe_in_turn(seat));
         }
         self.pause = (self.pause * 2).min(LONGEST_PAUSE);
-        let affirmed = self.roster.affirmed().map_or(self.began, |at| at.max(self.began));
+        let affirmed = self.roster.affirmed().map_or(progress, |at| at.max(progress));
         if affirmed.elapsed() >= self.servers.fit_to_deadline(DESERTED) {
             self.servers.consult_directory(group.id);
             // Only a tick notices the answer.
