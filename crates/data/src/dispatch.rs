@@ -15,6 +15,7 @@
 //!
 //! `journal/flow-control.md` has the measurements.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -35,9 +36,10 @@ const SPARE_PENALTY: f64 = 1.5;
 /// With a thousand clients, even one fragment from each is a long queue. So if a fragment should take this many times the target, even
 /// an empty window has no room until that prediction has faded. A lower factor would idle a client whose own link is slow.
 const CROWDED_FACTOR: u32 = 4;
-/// A record's target grows by [`TARGET`] each time that it has waited this long. It needs room at twenty servers at once, so younger
-/// records of other groups could otherwise starve it.
-const AGING: Duration = Duration::from_secs(1);
+/// The oldest waiting record's target grows by [`TARGET`] each time that it has been the oldest for this long. It needs room at twenty
+/// servers at once, so younger records of other groups could otherwise starve it. If all of them aged, a client with a long backlog
+/// would move that into the servers' queues.
+const AGING: Duration = Duration::from_millis(250);
 /// A record waits no longer for a server that has been silent for this long. Only a record in flight finds out that its group has
 /// moved on to other members.
 const SILENCE_MAX: Duration = Duration::from_secs(3);
@@ -82,6 +84,30 @@ impl Prospect {
 pub(crate) struct Dispatcher {
     /// Held while a flush chooses its seats and books their windows, so that two do not take the same room.
     placing: Mutex<()>,
+    /// The numbers of the flushes that wait, in the order of their coming.
+    waiting: Mutex<BTreeSet<u64>>,
+}
+
+/// A flush's place in [`Dispatcher::waiting`].
+struct Waiting<'a>(&'a Mutex<BTreeSet<u64>>, u64);
+
+impl<'a> Waiting<'a> {
+    fn begin(line: &'a Mutex<BTreeSet<u64>>) -> Self {
+        let waiting = &mut *line.lock();
+        let number = waiting.last().map_or(0, |last| last + 1);
+        waiting.insert(number);
+        Self(line, number)
+    }
+
+    fn is_oldest(&self) -> bool {
+        self.0.lock().first() == Some(&self.1)
+    }
+}
+
+impl Drop for Waiting<'_> {
+    fn drop(&mut self) {
+        self.0.lock().remove(&self.1);
+    }
 }
 
 impl Dispatcher {
@@ -92,9 +118,11 @@ impl Dispatcher {
         stripe: &Stripe,
         outliers: impl Fn() -> Seats,
     ) -> Placement {
-        let (began, _timer) = (Instant::now(), timing::Stage::RecordWindow.begin());
+        let (waiting, _timer) = (Waiting::begin(&self.waiting), timing::Stage::RecordWindow.begin());
+        let mut oldest_since = None;
         loop {
-            let target = TARGET.mul_f64(1.0 + began.elapsed().div_duration_f64(AGING));
+            let age = waiting.is_oldest().then(|| oldest_since.get_or_insert_with(Instant::now).elapsed());
+            let target = TARGET.mul_f64(1.0 + age.unwrap_or_default().div_duration_f64(AGING));
             match self.try_place(members, stripe, target, &outliers) {
                 Ok(placement) => return placement,
                 Err(slowest) => _ = timeout(RECHECK, members[slowest.index()].call_ended.notified()).await,
