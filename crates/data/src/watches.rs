@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 use std::ops::Range;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -18,11 +19,11 @@ use protocol::store::{
     Lookup, Measure, RecordColumns, Refusal, Release, Reserve, Vacancy, WatchedLookup, WatchedMeasure,
 };
 use protocol::watch::{
-    DROP_TIME_MAX, HolderId, Kind, Notice, OwnWrites, RENEWAL_WAIT, Renew, SERVER_TERM, WATCHER_TERM, Wanted,
-    WatchId,
+    CLAIM_SESSION_LINGER, DROP_TIME_MAX, HolderId, Kind, Notice, OwnWrites, RENEWAL_WAIT, Renew, SERVER_TERM,
+    WATCHER_TERM, Wanted, WatchId,
 };
 use protocol::{FileId, GroupId, Header, ServerId, Version};
-use tokio::sync::watch;
+use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::{File, Servers};
@@ -68,7 +69,53 @@ struct Session {
 }
 
 /// What a session's task has last heard, for a claim that rests on the session.
-pub(crate) type SessionTerm = Arc<Mutex<Renewed>>;
+#[derive(Clone, Default)]
+pub(crate) struct SessionTerm(Arc<TermState>);
+
+#[derive(Default)]
+struct TermState {
+    renewed: Mutex<Renewed>,
+    /// See [`SessionTerm::prolong_unless_since`].
+    wanted_since: Mutex<Duration>,
+    is_wanted: Notify,
+}
+
+impl SessionTerm {
+    pub(crate) fn renewed(&self) -> Renewed {
+        *self.0.renewed.lock()
+    }
+
+    /// Has a renewal sent at once, unless one that was sent at this uptime or later has been answered.
+    pub(crate) fn prolong_unless_since(&self, uptime: Duration) {
+        if self.renewed().at < uptime {
+            let wanted_since = &mut *self.0.wanted_since.lock();
+            *wanted_since = uptime.max(*wanted_since);
+            self.0.is_wanted.notify_one();
+        }
+    }
+
+    fn note_answered(&self, sent: Duration) {
+        let renewed = &mut *self.0.renewed.lock();
+        renewed.at = renewed.at.max(sent);
+    }
+
+    /// Sends those renewals, one at a time, until one fails.
+    async fn prolong_on_demand(&self, host: &Host, peer: &Peer, (session, kind): (HolderId, Kind)) {
+        loop {
+            self.0.is_wanted.notified().await;
+            let wanted_since = *self.0.wanted_since.lock();
+            if self.renewed().at >= wanted_since {
+                continue;
+            }
+            let (sent, ended, answers) = (host.uptime(), Vec::new(), Vec::new());
+            let renew = Renew { session, kind, is_first: false, has_dropped: false, ended, answers };
+            if peer.call(renew, Bytes::new()).await.is_err() {
+                return;
+            }
+            self.note_answered(sent);
+        }
+    }
+}
 
 /// See [`SessionTerm`].
 #[derive(Clone, Copy, Default)]
@@ -146,9 +193,11 @@ impl Watcher {
             Kind::ToldAfterwards => (WATCHER_TERM, self.0.lock().backstop),
             Kind::RecalledFirst => (2 * kind.renewal_wait() + WATCHER_TERM, None),
             // A holder goes by the session's certain term, and only pauses while a renewal is late.
-            Kind::Claim => (2 * SERVER_TERM, None),
+            Kind::Claim => (2 * kind.renewal_wait() + SERVER_TERM + CLAIM_SESSION_LINGER, None),
         };
-        let (mut ends, backstop) = (Instant::now() + WATCHER_TERM, backstop.unwrap_or(|_, _| {}));
+        let first_wait = if kind == Kind::Claim { SERVER_TERM + CLAIM_SESSION_LINGER } else { WATCHER_TERM };
+        let (mut ends, backstop) = (Instant::now() + first_wait, backstop.unwrap_or(|_, _| {}));
+        let mut prolonging = pin!(certain.prolong_on_demand(&host, &peer, (id, kind)));
         let mut leaving = self.0.lock().keepers.subscribe();
         // The evictions that are under way, and when the session stops waiting for them.
         let mut dropping = None;
@@ -181,10 +230,11 @@ impl Watcher {
                 biased;
                 renewed = timeout_at(ends, renewal) => renewed.ok(),
                 () = dismissed => None,
+                () = &mut prolonging => None,
             };
             if let Some(Ok((notices, _))) = renewed {
                 ends = sent + term;
-                certain.lock().at = uptime;
+                certain.note_answered(uptime);
                 backstop(id, Some(ends));
                 begun.send_replace(true);
                 let (mut evictions, limit) = dropping
@@ -200,7 +250,7 @@ impl Watcher {
             break self.0.lock().sessions.remove(&key).expect("only this task ends the session");
         };
         drop(begun);
-        certain.lock().is_over = true;
+        certain.0.renewed.lock().is_over = true;
         let relying = session.watches.into_values().filter(|asker| asker.has_relied);
         let mut evictions = join_all(relying.map(|asker| asker.cache.evict(0..u64::MAX, Cause::Lapse)));
         // A dirty page can hold an eviction up without limit. The backstop has had its turn by the end of this wait.
@@ -334,7 +384,7 @@ impl Watching<'_> {
                 watches: BTreeMap::new(),
                 ended: Vec::new(),
                 answers: Vec::new(),
-                term: Arc::default(),
+                term: SessionTerm::default(),
             }
         });
         session

@@ -10,6 +10,10 @@
 //! A mapping's dirty page must be written back before it can be dropped. If that write waited for other watchers, two mounts
 //! that had dirtied one page would wait for each other. So it is acknowledged at once, and [`TellWatchers`] does the waiting.
 //!
+//! The holder of a claim needs its term only at the moment that it accepts a write, and a thousand mounts each have a session at
+//! every server. So its renewals that fetch notices are rare, and it *prolongs* the term by a second one when it has a write. Its
+//! session outlives the term until a change has to wait for it: see [`CLAIM_SESSION_LINGER`].
+//!
 //! Watches are in memory alone. So a server waits for [`SERVER_TERM`] after it starts, and so does a replacement after its
 //! fence lifts. A session is renewed only in the epochs of its lookups, so a member that answered has stopped renewing by
 //! then. `testing/model/leases.cc` checks the rules. Only the rates of clocks matter.
@@ -39,6 +43,13 @@ pub const RENEWAL_WAIT: Duration = Duration::from_millis(300);
 
 /// The same for read-ahead. Its bytes expire by themselves, so its renewals only fetch notices, and can be rare.
 const READ_AHEAD_RENEWAL_WAIT: Duration = Duration::from_millis(1500);
+
+/// The same for the holder of claims.
+const CLAIM_RENEWAL_WAIT: Duration = Duration::from_secs(2);
+
+/// A member keeps a holder's session for this long after its term, unless it has a notice for it. Nobody has then gone ahead
+/// without the holder, so a late renewal may still succeed. Otherwise a server that is busy for a moment would end many streams.
+pub const CLAIM_SESSION_LINGER: Duration = Duration::from_secs(4);
 
 /// A watcher that needs long to drop its bytes, because gigabytes are mapped, keeps its session for up to this long meanwhile.
 pub const DROP_TIME_MAX: Duration = Duration::from_secs(20);
@@ -71,7 +82,8 @@ impl Kind {
     pub fn renewal_wait(self) -> Duration {
         match self {
             Self::RecalledFirst => READ_AHEAD_RENEWAL_WAIT,
-            Self::ToldAfterwards | Self::Claim => RENEWAL_WAIT,
+            Self::ToldAfterwards => RENEWAL_WAIT,
+            Self::Claim => CLAIM_RENEWAL_WAIT,
         }
     }
 }
@@ -141,7 +153,7 @@ impl OwnWrites {
 }
 
 /// Renews a session, and asks for notices. It also speaks of all earlier notices, so a watcher sends one at a time, and
-/// none after one has failed.
+/// none after one has failed. But one without `has_dropped` only prolongs the term, and may be sent beside another.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Renew {
     /// It is random.

@@ -36,6 +36,8 @@ use crate::{Cache, Cause, Error, Result, Watch, WriteOrder};
 
 /// The longest that each of a claim's two steps may take. The stream's writes then go to the servers one by one.
 const CLAIM_STEP_TIMEOUT: Duration = Duration::from_secs(10);
+/// A holder that has writes prolongs a session once this much of its term has passed. The rest is for the round trip.
+const PROLONG_AFTER: Duration = Duration::from_millis(600);
 
 /// A range of one chunk that this client has reserved. Once [`Self::store`] has been called, each of its bytes must be flushed
 /// or released. Those that are not are lost when it is dropped.
@@ -65,7 +67,7 @@ pub enum Purpose {
 pub enum Right {
     /// It never will again.
     Ended,
-    /// It may soon: the claim is not complete yet, or a renewal is late.
+    /// It may soon: the claim is not complete yet, or its sessions must be [prolonged](Claim::keep_right) first.
     Pending,
     /// It does.
     Stands,
@@ -333,7 +335,7 @@ impl Claim {
     pub fn right(&self, offset: u64) -> Right {
         let (quorum, now) = (read_quorum(self.roster.group.code.core()), self.file.servers().host().uptime());
         let (mut open, mut standing) = (0, 0);
-        for renewed in self.grant.sessions.lock().iter().map(|term| *term.lock()).filter(|it| !it.is_over) {
+        for renewed in self.grant.sessions.lock().iter().map(SessionTerm::renewed).filter(|it| !it.is_over) {
             let stands = now < renewed.at + READER_TERM || sabotaged(Sabotage::BufferAfterTerm);
             (open, standing) = (open + 1, standing + usize::from(stands));
         }
@@ -343,6 +345,19 @@ impl Claim {
             Right::Pending
         } else {
             Right::Stands
+        }
+    }
+
+    /// Call it now and then while writes come. Otherwise [`Self::right`] soon gives [`Right::Pending`].
+    pub fn keep_right(&self) {
+        let since = self.file.servers().host().uptime().saturating_sub(PROLONG_AFTER);
+        self.grant.sessions.lock().iter().for_each(|term| term.prolong_unless_since(since));
+    }
+
+    /// Call it now and then for writes that stay in memory, so that a later [freeze](super::thaw) does not cast doubt on them.
+    pub fn confirm(&self, accepted: &AcceptTimes) {
+        if !self.file.servers().options().trusts_clocks {
+            accepted.ask_to_confirm(&self.grant.sessions.lock());
         }
     }
 

@@ -32,10 +32,17 @@ impl AcceptTimes {
         }
     }
 
+    /// Asks for a renewal that confirms every write, and does not wait for it.
+    pub(super) fn ask_to_confirm(&self, sessions: &[SessionTerm]) {
+        if let Some(&(_, began)) = self.0.last() {
+            sessions.iter().for_each(|term| term.prolong_unless_since(began + RESOLUTION));
+        }
+    }
+
     /// Waits for renewals that confirm every write. If too many sessions end first, returns the first offset that is left in doubt.
     pub(super) async fn first_unconfirmed(&self, sessions: &[SessionTerm], quorum: usize) -> Option<u64> {
         loop {
-            let renewals = Vec::from_iter(sessions.iter().map(|term| *term.lock()));
+            let renewals = Vec::from_iter(sessions.iter().map(SessionTerm::renewed));
             let count = |began: Duration, or_may_yet: bool| {
                 renewals.iter().filter(|it| it.at >= began + RESOLUTION || or_may_yet && !it.is_over).count()
             };
@@ -43,6 +50,7 @@ impl AcceptTimes {
             if count(began, true) < quorum {
                 return Some(offset);
             }
+            self.ask_to_confirm(sessions);
             sleep(RESOLUTION).await;
         }
     }

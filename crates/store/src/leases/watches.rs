@@ -14,8 +14,8 @@ use parking_lot::Mutex;
 use protocol::quorum::MemberState;
 use protocol::size::Reach;
 use protocol::store::{self, Answer, Lookup, Refusal};
+use protocol::watch::{CLAIM_SESSION_LINGER, HolderId, SERVER_TERM, TellWatchers, WrittenBack};
 use protocol::watch::{Cause, Kind, Notice, OwnWrites, READER_TERM, Renew, Wanted, WatchId};
-use protocol::watch::{HolderId, SERVER_TERM, TellWatchers, WrittenBack};
 use protocol::{At, FileEvent, FileId, Header, RecordKind, Sabotage, Version, overlap, sabotaged};
 use tokio::sync::{Notify, oneshot};
 use tokio::time::{Instant, sleep_until, timeout, timeout_at};
@@ -76,7 +76,10 @@ struct Watch {
 
 /// Dropping a sender lets its change be acknowledged.
 struct Session {
+    kind: Kind,
     ends: Instant,
+    /// Whether a holder's renewal is being held back. It cannot send the next before that is answered, so its time does not run.
+    is_held: bool,
     /// Where its lookups were answered.
     epochs: BTreeSet<At>,
     unsent: Vec<(Notice, oneshot::Sender<()>)>,
@@ -88,12 +91,33 @@ struct Session {
 }
 
 impl Session {
+    fn is_overdue(&self, now: Instant) -> bool {
+        now >= self.ends && !self.is_held
+    }
+
+    fn has_lapsed(&self, now: Instant) -> bool {
+        let is_awaited = !(self.unsent.is_empty() && self.sent.is_empty());
+        self.is_overdue(now)
+            && (self.kind != Kind::Claim || is_awaited || now >= self.ends + CLAIM_SESSION_LINGER)
+    }
+
     /// The result resolves once the watcher has acted on the notice, or the session has ended.
     fn notify(&mut self, notice: Notice) -> oneshot::Receiver<()> {
         let (sender, receiver) = oneshot::channel();
         self.unsent.push((notice, sender));
         self.has_notice.notify_one();
         receiver
+    }
+}
+
+/// Ends [`Session::is_held`], also if the connection closes.
+struct HeldRenewal<'a>(&'a Mutex<Watches>, HolderId);
+
+impl Drop for HeldRenewal<'_> {
+    fn drop(&mut self) {
+        if let Some(session) = self.0.lock().sessions.get_mut(&self.1) {
+            session.is_held = false;
+        }
     }
 }
 
@@ -278,7 +302,7 @@ impl Watches {
         mut each: impl FnMut(&mut Session),
     ) -> bool {
         self.sweep();
-        let mut has_holder = false;
+        let (mut has_holder, now) = (false, Instant::now());
         for (session, watch, range) in self.claims.overlapping(file, range) {
             let Some(session) = self.sessions.get_mut(&session) else { continue };
             let notice = cause.map(|cause| Notice { watch, range, cause });
@@ -286,7 +310,7 @@ impl Watches {
                 drop(session.notify(notice));
             }
             each(session);
-            has_holder = true;
+            has_holder |= !session.is_overdue(now);
         }
         has_holder
     }
@@ -330,13 +354,15 @@ impl Watches {
 
     /// Returns what rings for the session's next notice, and the epochs that must still stand.
     fn renew(&mut self, renew: Renew) -> Answer<(Arc<Notify>, Vec<At>)> {
-        let Renew { session: id, is_first, has_dropped, ended, answers, .. } = renew;
+        let Renew { session: id, kind, is_first, has_dropped, ended, answers } = renew;
         self.sweep();
         let ends = Instant::now() + SERVER_TERM;
         if is_first {
             let (epochs, unsent, sent, has_notice, unsent_questions, sent_questions) = Default::default();
             self.sessions.entry(id).or_insert(Session {
+                kind,
                 ends,
+                is_held: false,
                 epochs,
                 unsent,
                 sent,
@@ -347,12 +373,12 @@ impl Watches {
         }
         let session = self.sessions.get_mut(&id).ok_or(Refusal::NoLease)?;
         session.ends = ends;
-        for (claim, asker) in session.sent_questions.drain(..) {
-            if let Some(&(_, end)) = answers.iter().find(|(answered, _)| *answered == claim) {
-                let _has_given_up = asker.send(end);
-            }
-        }
         if has_dropped {
+            for (claim, asker) in session.sent_questions.drain(..) {
+                if let Some(&(_, end)) = answers.iter().find(|(answered, _)| *answered == claim) {
+                    let _has_given_up = asker.send(end);
+                }
+            }
             session.sent.clear();
         }
         if !session.epochs.is_empty() {
@@ -367,6 +393,9 @@ impl Watches {
 
     fn take_notices(&mut self, session: HolderId) -> Answer<Vec<Notice>> {
         let session = self.sessions.get_mut(&session).ok_or(Refusal::NoLease)?;
+        if session.is_held {
+            session.ends = Instant::now() + SERVER_TERM;
+        }
         let (notices, senders): (_, Vec<_>) = session.unsent.drain(..).unzip();
         session.sent.extend(senders);
         session.sent_questions.append(&mut session.unsent_questions);
@@ -377,7 +406,7 @@ impl Watches {
         let (now, before) = (Instant::now(), self.sessions.len());
         if now >= self.next_sweep {
             self.next_sweep = now + SWEEP;
-            for (ended, _) in self.sessions.extract_if(.., |_, session| now >= session.ends) {
+            for (ended, _) in self.sessions.extract_if(.., |_, session| session.has_lapsed(now)) {
                 self.claims.remove_session(ended);
             }
         }
@@ -399,6 +428,10 @@ impl Server {
         epochs.iter().try_for_each(|&at| self.seats.lock().member_at(at).map(drop))?;
         if is_first || !has_dropped {
             return Ok(Vec::new());
+        }
+        let _held = HeldRenewal(&self.watches, session);
+        if let Some(session) = self.watches.lock().sessions.get_mut(&session) {
+            session.is_held = kind == Kind::Claim;
         }
         let _ = timeout(kind.renewal_wait(), has_notice.notified()).await;
         self.watches.lock().take_notices(session)

@@ -1,7 +1,7 @@
 //! Bounds how far a stream runs ahead of its records that have landed.
 //!
 //! The bound is what the stream lands in about a second. So a stream that has the cluster to itself keeps many records in flight,
-//! and one of thousands keeps two. A longer backlog would only take memory, and make `fsync` and single calls wait longer.
+//! and one of thousands keeps one or two. A longer backlog would only take memory, and make `fsync` and single calls wait longer.
 //!
 //! The distance is counted from the *furthest* record that has landed, so one late record stops nothing.
 
@@ -13,12 +13,23 @@ use tokio::time::Instant;
 const BACKLOG_TIME: Duration = Duration::from_secs(1);
 /// Two records, so that one is filled while the other is sent. A stream begins with this.
 const BYTES_MIN: u64 = 8 << 20;
+/// One record is enough beside many other streams of the node, whose records keep the servers busy meanwhile.
+const CROWDED_BYTES_MIN: u64 = 4 << 20;
+const CROWD: usize = 4;
 const BYTES_MAX: u64 = 48 << 20;
+/// A record of one of 16,384 streams takes many seconds. So a write may pass the bound once it has waited this long for it.
+const WAIT_MAX: Duration = Duration::from_secs(4);
 
 pub(super) struct Backlog {
     /// The end of the furthest record that has landed.
     landed: u64,
     limit: u64,
+    least: u64,
+    /// How many records are on their way.
+    under_way: usize,
+    last_admitted: Instant,
+    /// What the stream lands in [`BACKLOG_TIME`], by its last record, up to the limit.
+    pace: u64,
 }
 
 /// A record on its way.
@@ -31,28 +42,47 @@ pub(super) struct Departure {
 
 impl Backlog {
     pub fn new(start: u64) -> Self {
-        Self { landed: start, limit: BYTES_MIN }
+        let (limit, least) = (BYTES_MIN, BYTES_MIN);
+        Self { landed: start, limit, least, under_way: 0, last_admitted: Instant::now(), pace: 0 }
     }
 
-    pub fn limit(&self) -> u64 {
-        self.limit
+    /// For a stream that begins beside so many others.
+    pub fn share_with(&mut self, others: usize) {
+        if others >= CROWD {
+            (self.limit, self.least) = (CROWDED_BYTES_MIN, CROWDED_BYTES_MIN);
+        }
+    }
+
+    /// How far writes may have come in [`BACKLOG_TIME`] from now.
+    pub fn horizon(&self) -> u64 {
+        self.landed + self.limit + self.pace
     }
 
     /// Whether a write may begin at this offset.
     pub fn admits(&self, offset: u64) -> bool {
-        offset - self.landed < self.limit
+        let ahead = offset - self.landed;
+        ahead < self.limit
+            || ahead < BYTES_MIN && self.under_way == 0
+            || ahead < BYTES_MAX && self.last_admitted.elapsed() >= WAIT_MAX
     }
 
-    pub fn depart(&self, range: Range<u64>) -> Departure {
+    pub fn note_admitted(&mut self, now: Instant) {
+        self.last_admitted = now;
+    }
+
+    pub fn depart(&mut self, range: Range<u64>) -> Departure {
+        self.under_way += 1;
         Departure { range, at: Instant::now(), landed: self.landed }
     }
 
     /// Moves the limit toward what the stream has landed while this record was on its way, by the record's length at most.
     pub fn land(&mut self, Departure { range, at, landed }: Departure) {
+        self.under_way -= 1;
         self.landed = self.landed.max(range.end);
         let ideal = ((self.landed - landed) as f64 * BACKLOG_TIME.div_duration_f64(at.elapsed())) as u64;
         let step = range.end - range.start;
         self.limit =
-            ideal.clamp(self.limit.saturating_sub(step), self.limit + step).clamp(BYTES_MIN, BYTES_MAX);
+            ideal.clamp(self.limit.saturating_sub(step), self.limit + step).clamp(self.least, BYTES_MAX);
+        self.pace = ideal.min(self.limit);
     }
 }

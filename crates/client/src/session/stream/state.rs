@@ -17,6 +17,8 @@ use super::memory::Memory;
 
 /// A record is about this long, unless its claim or its stream ends first.
 const RECORD_BYTES: u64 = 4 << 20;
+/// While writes come, a stream looks this often whether its claims' sessions must be prolonged.
+const KEEP_RIGHTS_PERIOD: Duration = Duration::from_millis(100);
 
 /// What became of a write that was offered to a stream.
 #[derive(PartialEq, Eq)]
@@ -77,6 +79,7 @@ pub(super) struct State {
     pub backlog: Backlog,
     /// When a record last landed, or was sent while none was in flight.
     pub last_progress: Instant,
+    rights_kept: Instant,
     writes: u32,
 }
 
@@ -105,6 +108,13 @@ impl State {
     /// Whether a rival, a recall or a lapse has taken any bytes from the frontier on.
     pub fn has_lost_a_claim(&self) -> bool {
         self.claims.iter().any(|claim| claim.right(self.frontier) == Right::Ended)
+    }
+
+    fn keep_rights(&mut self) {
+        if self.last_offer >= self.rights_kept + KEEP_RIGHTS_PERIOD {
+            self.rights_kept = self.last_offer;
+            self.claims.iter().for_each(|claim| claim.keep_right());
+        }
     }
 
     /// The least right that the claims give to a write from the frontier up to `end`.
@@ -169,6 +179,7 @@ impl Stream {
             in_flight: BTreeSet::new(),
             backlog: Backlog::new(start),
             last_progress: Instant::now(),
+            rights_kept: Instant::now(),
             writes: 0,
         };
         Self { descriptor, state: Mutex::new(state), news: Arc::default(), progress: Notify::new() }
@@ -208,8 +219,11 @@ impl Stream {
             Phase::Releasing => return Offer::Wait,
             Phase::Retired | Phase::Ended => return Offer::Refused,
         }
+        if !state.backlog.admits(offset) {
+            return Offer::Wait;
+        }
+        state.keep_rights();
         let records = match state.right_until(end) {
-            Right::Stands if !state.backlog.admits(offset) => return Offer::Wait,
             Right::Stands => state.next_records(writer, end),
             Right::Pending => {
                 self.news.notify_one();
@@ -246,6 +260,7 @@ impl Stream {
             }
         }
         state.writes = state.writes.saturating_add(1);
+        state.backlog.note_admitted(state.last_offer);
         Offer::Accepted
     }
 

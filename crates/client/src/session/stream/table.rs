@@ -152,6 +152,7 @@ impl Streams {
         let table = &mut *self.table.lock();
         let stream =
             Arc::new(table.new_stream(descriptor, offset..offset + length, layout.chunk_at(0).end)?);
+        stream.state.lock().backlog.share_with(table.streams.len());
         table.streams.push(stream.clone());
         Some(stream)
     }

@@ -29,11 +29,11 @@ const RECORD_AGE_MAX: Duration = Duration::from_secs(5);
 const TICK: Duration = Duration::from_millis(500);
 
 impl State {
-    /// Where the claims that it should ask for now begin. It claims twice as far ahead as it has come, but no further than it could
-    /// write in one burst. More would only reach into the next rank's slab, and each such claim must be stored and then released.
+    /// Where the claims that it should ask for now begin. It claims twice as far ahead as it has come, but no further than its backlog
+    /// will soon admit. More would only reach into the next rank's slab, and each such claim must be stored and then released.
     fn next_claims(&self, layout: &Layout) -> Vec<u64> {
-        let ahead = self.backlog.limit().min(2 * (self.frontier - self.start));
-        let goal = self.call_end.unwrap_or(self.wanted.max(self.frontier + ahead).min(MAX_FILE_SIZE));
+        let forecast = self.backlog.horizon().min(self.frontier + 2 * (self.frontier - self.start));
+        let goal = self.call_end.unwrap_or(self.wanted.max(forecast).min(MAX_FILE_SIZE));
         let starts = successors(Some(self.claimed_until()), |&start| Some(layout.chunk_at(start).end));
         let most = if self.is_blocked { 0 } else { (CHUNKS_AHEAD_MAX + 1).saturating_sub(self.claims.len()) };
         starts.take(most).take_while(|&start| start < goal).collect()
@@ -87,9 +87,13 @@ impl Stream {
                     if state.last_offer.elapsed() >= IDLE_MAX {
                         break;
                     }
-                    if let Some(old) = state.filling.take_if(|record| record.began.elapsed() >= RECORD_AGE_MAX) {
+                    // A record that a waiting write would fill has no room to leave either.
+                    let is_held_back = state.wanted > state.frontier && !state.in_flight.is_empty();
+                    let is_old = |record: &mut Record| record.began.elapsed() >= RECORD_AGE_MAX && !is_held_back;
+                    if let Some(old) = state.filling.take_if(is_old) {
                         self.flush(state, &handle, old);
                     }
+                    state.filling.iter().for_each(|record| record.claim.confirm(&record.accepted));
                 }
             }
             self.progress.notify_waiters();
@@ -168,6 +172,7 @@ impl Stream {
             state.in_flight.remove(&range.start);
             state.backlog.land(departure);
             state.last_progress = Instant::now();
+            stream.news.notify_one();
             stream.progress.notify_waiters();
         });
     }
