@@ -23,9 +23,8 @@ pub struct Format {
     /// Data and parity fragments, and perhaps spare seats, as in 16+4+8 [default: the widest usual code that leaves a failure domain spare]
     #[arg(long, value_name = "K+M", value_parser = crate::values::new_code)]
     code: Option<Code>,
-    /// Add as many spare seats to the code as the failure domains allow, now and as the cluster grows. Large writes then go around
-    /// servers that are slow, full or down. Experimental
-    // Off unless `protocol::placing::SPARE_SEATS_BY_DEFAULT` says otherwise. The reasons are there, and in journal/spare-seats.md.
+    /// Add as many spare seats to --code as the failure domains allow, now and as the cluster grows, as the default code gets. Large
+    /// writes then go around servers that are slow, full or down
     #[arg(long)]
     spare_seats: bool,
     #[command(flatten)]

@@ -207,7 +207,7 @@ pub struct WantSpareSeats(pub bool);
 impl WantSpareSeats {
     /// What a format gets that does not say. A code that is named is taken as it is.
     pub fn by_default(code: Option<Code>) -> Self {
-        Self(crate::placing::SPARE_SEATS_BY_DEFAULT && code.is_none())
+        Self(code.is_none())
     }
 }
 

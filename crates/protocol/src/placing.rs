@@ -23,12 +23,6 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Epoch, Group, Header, Sabotage, Seats, sabotaged};
 
-/// Whether a cluster that was never told otherwise gives new files as many spare seats as its size allows. That includes a cluster
-/// from an earlier release, and one that is formatted with no `--code`.
-///
-/// Spare seats let a checkpoint go at the sum of the servers' speeds when several are slow or dead. See `journal/spare-seats.md`.
-pub const SPARE_SEATS_BY_DEFAULT: bool = true;
-
 /// What a member should do about a marked record whose fragment it lacks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Duty {

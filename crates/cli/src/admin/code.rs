@@ -30,7 +30,7 @@ pub enum Code {
         #[command(flatten)]
         admin: Admin,
     },
-    /// Have the code of new files gain as many spare seats as the failure domains allow, now and as the cluster grows. Experimental
+    /// Have the code of new files gain as many spare seats as the failure domains allow, now and as the cluster grows. On unless `format` was given a code
     #[command(after_help = "Example:\n  stripeline code spare-seats on")]
     SpareSeats {
         /// With `off` the code stays as it is, and `code set` can take its spare seats away

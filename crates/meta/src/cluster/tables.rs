@@ -147,9 +147,9 @@ pub fn group_ids(tables: &Tables) -> Result<BTreeMap<Code, Vec<GroupId>>, Error>
     Ok(by_code)
 }
 
-/// See [`protocol::cluster::WantSpareSeats`].
+/// See [`protocol::cluster::WantSpareSeats`]. A cluster from an earlier release has never been told, and wants them.
 pub fn wants_spare_seats(tables: &Tables) -> Result<bool, Error> {
-    Ok(tables.get(WANTS_SPARE_SEATS, &())?.unwrap_or(protocol::placing::SPARE_SEATS_BY_DEFAULT))
+    Ok(tables.get(WANTS_SPARE_SEATS, &())?.unwrap_or(true))
 }
 
 pub fn short_groups(tables: &Tables) -> Result<BTreeSet<GroupId>, Error> {

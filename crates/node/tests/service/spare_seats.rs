@@ -546,11 +546,11 @@ fn a_cluster_gains_spare_seats_for_new_files_and_old_ones_can_be_migrated() {
 }
 
 #[test]
-fn format_gives_as_many_spare_seats_as_the_domains_allow_if_it_is_asked_to() {
+fn format_gives_as_many_spare_seats_as_the_domains_allow() {
     scenario(async |site| {
         site.start(&format!("m0 {}", Vec::from_iter((0..13).map(|nth| format!("s{nth}"))).join(" "))).await;
         let link = site.link("m0");
-        link.format_with(13, None, protocol::cluster::WantSpareSeats(true), |_| {}).await.unwrap();
+        link.format(13, None, |_| {}).await.unwrap();
         assert_eq!(link.call(GetStatus).await.unwrap().groups_by_code, [("8+2+2".parse().unwrap(), 13)]);
     });
 }

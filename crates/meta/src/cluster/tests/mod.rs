@@ -16,7 +16,7 @@ use std::time::Duration;
 use engine::Engine;
 use host::Host;
 use layout::Code;
-use protocol::cluster::{Heartbeat, Register, SeatReport, Space, Traffic};
+use protocol::cluster::{Heartbeat, Register, SeatReport, Space, Traffic, WantSpareSeats};
 use protocol::quorum::MemberState;
 use protocol::status::Status;
 use protocol::{Boot, Group, Seats, ServerId};
@@ -80,6 +80,7 @@ impl Cluster {
         };
         (0..servers).for_each(|server| cluster.start(server));
         cluster.pass(1);
+        cluster.apply(Command::WantSpareSeats(WantSpareSeats::by_default(Some(code))));
         cluster.apply(founding::command(&cluster.survey(), Some(code)).unwrap());
         cluster.pass(20);
         cluster
