@@ -24,6 +24,9 @@ This only adds to what is wanted, so it cannot break the model's S11, and it is 
 **A wrong step.** A seat that stood in for a replaced holder is not among the noted holders. To cover that, two seats were called up wherever a holder had been replaced. They read their logs at different speeds, so each polled
 before the other wanted the record, and both healed: about half of a test's records ended with a fragment too many. Now the successor itself volunteers, which also brings the fragment back to a first seat.
 
+`server remove` needs k + S members that want nothing, since S may be excused from a record. It was therefore refused while free seats healed. But a seat that has volunteered is still one of those S,
+so each shard now counts such fragments apart, and the proof leaves them out.
+
 ## No polls on a return
 
 A seat used to be excused on a peer's word only in the record's own epoch, and every restart begins a new one. So a server that returned polled the group for each record that had gone around it.
@@ -96,7 +99,7 @@ against 8.4, 6.7 and 8.5, and 1.06 times the write calls. Part of that is chance
 
 - A return after the long grace, or in a dense code, still costs work for every record.
 - Fragments that were healed for a server that then returns stay until their records go. Reads of a record that a spare seat has taken over need decoding for good.
-- A compaction needs every member, so a group makes none while one is absent.
+- A compaction needs every member, so a group makes none while one is absent. To compact without it needs another proof, and the model first.
+  Meanwhile, a member whose waste makes it refuse overwrites cuts the long grace to the usual one, so writers wait no longer than with a dense code.
 - If a record's first holder dies before it has announced the record, the free seats hear of that only when the holder returns or is replaced.
-- `server remove` needs k + S members that want nothing, so it is refused while free seats are healing.
 - The simulator's long grace is 1.5 times its grace, so that its storms reach both.

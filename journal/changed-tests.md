@@ -291,3 +291,10 @@ FC8's scene fills a cluster to 85% with files that fall at random. In one play o
 
 `a_request_that_arrives_under_its_bar_or_after_it_…` no longer has a fourth run with relays. Its cuts last up to 4.5 s, and with other timing one of them moved the link to a relay, so the next cut held nothing up and the scene's own setup failed.
 The three seeds without relays, and the verdict, are unchanged. Nobody else has read that change.
+## Spare seats by default
+
+| Test | Change | Why |
+|---|---|---|
+| `twelve_servers_outlive_a_power_cut_that_destroys_the_metadata_node_and_a_voter`, `the_default_code_on_twelve_servers_is_restored_beside_dead_servers_with_no_operator` | The long grace is set to the usual one. Their limits are unchanged. | Twelve servers now get 8+2+1, where a dead server keeps its seats for 15 minutes by design. |
+| The reconciler's unit tests | The fixture says that it wants no further spare seats. | It names its code, and `format --code` does the same. |
+| FC8's scene | It also fails unless health returns. | It had accepted a move that stood still, if `status` named the lack of room. |

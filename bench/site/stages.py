@@ -38,8 +38,9 @@ def describe(histograms: Histograms) -> Iterator[str]:
         own = {key.split()[1]: value for key, value in histograms.items() if key.split()[0] == stage}
         seconds, count = own.pop("sum"), own["+Inf"]
         if count:
-            median, slowest = (min(float(le) for le, n in own.items() if n >= share * count) for share in (0.5, 0.99))
+            bounds = (min(float(le) for le, n in own.items() if n >= share * count) for share in (0.5, 0.99, 1))
+            median, slowest, longest = bounds
             yield (
                 f"  {stage:15}{count:11.0f} times; ms: mean {seconds / count * 1e3:8.3f}, "
-                f"half under {median * 1e3:g}, 99% under {slowest * 1e3:g}"
+                f"half under {median * 1e3:g}, 99% under {slowest * 1e3:g}, all under {longest * 1e3:g}"
             )

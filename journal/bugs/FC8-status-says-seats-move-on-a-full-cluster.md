@@ -17,12 +17,16 @@ Since [CI1](CI1-seat-moves-to-a-full-server.md), a move is left out if its taker
 It now says that room is lacking, or that a server is down, if that is why nothing moves. The move itself stays left out, because it could not end. Health stays `ok`, as it does with too few domains.
 
 The scene later failed once in another way. A move had begun, and stood with 2 MiB to go on a server that was 93% full, so `status` again said that seats were being moved.
-By reading, a rebuild may not fill the last twentieth of a disk, and the seat goes back to a full former only if the taker has no room at all. The finding now names the lack of room whenever a taker is nearly full.
-**Such a move still waits, and the cluster is degraded, until room is made.** That case has no test of its own. The scene met it in one play of seven at `74c10026`.
+The scene met that in one play of seven at `74c10026`. By reading, three things each kept the seat from going back to its former:
+
+- The former was in the crowded rack, and no change may crowd a domain. A move may now be undone all the same, which leaves the group as if the move had been left out.
+- The leader took a server for full only if it had no room at all. But a fragment may not fit in what is left, or may make the engine's ballast grow by a step. The member now reports that it could not heal.
+- A former that had given back a seat of any group within the hour got none back. Now only the same group counts.
 
 ## Test
 
-`as_root_status_says_that_a_full_cluster_cannot_move_seats_out_of_one_rack` plays [`fc8.py`](../../testing/scenes/tests/fc8.py).
+`as_root_status_says_that_a_full_cluster_cannot_move_seats_out_of_one_rack` plays [`fc8.py`](../../testing/scenes/tests/fc8.py), which also fails if health does not return.
+The tests `a_move_out_of_a_crowded_rack_is_undone_…` in `crates/node/tests/service/drains.rs` stage the stall on every seed.
 
 ## Cost
 

@@ -316,6 +316,8 @@ pub struct Heartbeat {
     pub clients: Vec<(String, Traffic)>,
     /// The same for the busiest users and those that ran into a limit, by uid.
     pub users: Vec<(u32, UserLoad)>,
+    /// Whether it refuses overwrites until their chunks have been compacted.
+    pub needs_compaction: bool,
     /// Whether its disk has no room left but what deleting needs.
     pub exhausted: bool,
     /// The last stamp that it was given.
@@ -363,6 +365,11 @@ pub struct SeatReport {
     /// How many of those records guests wrote after the member took its seat. No former ever had those fragments,
     /// and a hostile guest can keep this above zero for ever, by never sending this member its fragment.
     pub withheld: u64,
+    /// How many of those records it was excused from, and wants only in place of a holder that is [absent](crate::placing::Absence).
+    pub volunteered: u64,
+    /// Whether it had no room for the last fragment that it tried to heal. Its free space does not show that, because a fragment may
+    /// take far more room than its size.
+    pub lacks_room_to_heal: bool,
     /// Fragments with a bad block, which it keeps until they are healed.
     pub damaged: u64,
     /// Unmarked records that it inherited, or that their writer seems to have abandoned.

@@ -91,6 +91,8 @@ pub(crate) struct Member {
     /// Likewise without the word of a member that is silent, or without more room on a disk.
     pub(crate) needs_a_member: bool,
     pub(crate) awaits_room: bool,
+    /// See [`protocol::cluster::SeatReport::lacks_room_to_heal`].
+    pub(crate) lacks_room_to_heal: bool,
     /// See [`protocol::cluster::SeatReport::has_stuck_compaction`].
     pub(crate) has_stuck_compaction: bool,
     /// Records that readers wait for. They outlast the epoch, since it takes a later one to settle them.
@@ -629,6 +631,7 @@ fn join(
         needs_a_former: false,
         needs_a_member: false,
         awaits_room: false,
+        lacks_room_to_heal: false,
         has_stuck_compaction: false,
         demanded: Vec::new(),
         demanded_for_size: BTreeSet::new(),

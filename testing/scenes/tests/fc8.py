@@ -1,5 +1,5 @@
 """The operator corrects `--domain` on a cluster that is 85% full: three servers share a rack. Either their seats should move, or
-`status` should not say that all is well and that they are being moved.
+`status` should not say that all is well and that they are being moved. No move may stand still and leave the cluster degraded.
 
 Control: the cluster is empty.
 """
@@ -39,4 +39,6 @@ def crowding() -> list[int]:
 has_moved = comes_true(lambda: time.sleep(2) or max(crowding()) == 1, 70)
 said = run(BINARY, "status")
 print(said)
-conclude(not has_moved and "being moved" in said, f"seats in the rack, by group: {crowding()}; {said.splitlines()[:2]}")
+is_misleading = not has_moved and "being moved" in said
+has_settled = comes_true(lambda: time.sleep(1) or cluster.status()["health"] == "ok", 60)
+conclude(is_misleading or not has_settled, f"seats in the rack, by group: {crowding()}; {said.splitlines()[:2]}")

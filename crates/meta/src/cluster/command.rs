@@ -364,6 +364,10 @@ fn amend(tables: &mut Tables, amendment: &GroupChange) -> Result<(), Error> {
         }
         group.lineage.record(era, group.epoch);
     }
+    // A move out of a crowded domain may have to be undone, if its taker has no room to finish.
+    let undoes_a_move =
+        |&(seat, id): &(Seat, ServerId)| group.member(seat).formers.iter().any(|it| it.server == id);
+    let undone: Seats = amendment.successors.iter().filter(|it| undoes_a_move(it)).map(|it| it.0).collect();
     for seat in amendment.released.iter() {
         group.members[seat.index()].formers.clear();
         group.founded.remove(seat);
@@ -373,7 +377,7 @@ fn amend(tables: &mut Tables, amendment: &GroupChange) -> Result<(), Error> {
         let Some(server) = serving(tables, id)? else { return Ok(()) };
         if group.seat_of(id).is_some()
             || group.has_former(id)
-            || !keeps_domains_apart(tables, &group, seat, &server)?
+            || !undone.contains(seat) && !keeps_domains_apart(tables, &group, seat, &server)?
         {
             return Ok(());
         }

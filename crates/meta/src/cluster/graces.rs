@@ -14,6 +14,7 @@
 //! | 3 of the core, for a seat in the core | narrow records can bear one | usual |
 //! | 4 of the first 20, for one of those seats | compacted chunks can bear none, though other records are healed | usual |
 //! | 9 of all 28 | no free seat is left | usual |
+//! | any, if a member refuses overwrites | it needs a compaction, which needs every member | usual |
 //! | fewer | | long |
 
 use std::collections::BTreeMap;
@@ -22,7 +23,7 @@ use std::time::Duration;
 use layout::{GroupId, Seat};
 use protocol::placing::Absence;
 use protocol::quorum::MemberState;
-use protocol::{Group, Seats};
+use protocol::{Group, Member, Seats};
 
 use super::snapshot::ClusterSnapshot;
 
@@ -58,6 +59,9 @@ impl ClusterSnapshot {
             0 => self.roster.charter.is_some_and(|it| it.code.spares() > 0 && it.first_code == Some(code)),
             spares => lagging.len() <= spares && beside(code.filled()) < code.losses(),
         };
+        let needs_compaction =
+            |it: &Member| self.live(it.server).is_some_and(|it| it.report.needs_compaction);
+        let can_wait = can_wait && !group.members.iter().any(needs_compaction);
         if can_wait && bound <= code.losses() / 2 { Grace::Long } else { Grace::Usual }
     }
 

@@ -46,8 +46,8 @@ pub struct Reconciler {
     absences: BTreeMap<GroupId, Absence>,
     /// When a reader last said that it was blocked in each group.
     blocked: BTreeMap<GroupId, Instant>,
-    /// When each server last had [more seats than it can hold](returns::overflows).
-    overflowed: BTreeMap<ServerId, Instant>,
+    /// When each server last had [more seats than it can hold](returns::overflows), and so had to give one of each group back.
+    overflowed: BTreeMap<(ServerId, GroupId), Instant>,
     /// The groups that can do without the shards of servers that they no longer name.
     self_sufficient: BTreeSet<At>,
     /// The shards that are kept all the same, because their servers may get their seats back.
@@ -81,9 +81,11 @@ impl Reconciler {
     /// What should be proposed now. At most one amendment names each group.
     pub fn decide(&mut self, survey: &ClusterSnapshot) -> Vec<Command> {
         self.blocked.retain(|_, &mut when| survey.now - when <= survey.tuning.short_grace());
-        let overflows = returns::overflows(survey, |server| self.overflowed.contains_key(&server));
+        let overflows =
+            returns::overflows(survey, |server, group| self.overflowed.contains_key(&(server, group)));
         self.overflowed.retain(|_, &mut when| survey.now - when <= OVERFLOW_PAUSE);
-        self.overflowed.extend(overflows.iter().map(|&(taker, _)| (taker, survey.now)));
+        let group_of = |step: Move| survey.roster.groups[step.group].id;
+        self.overflowed.extend(overflows.iter().map(|&(taker, step)| ((taker, group_of(step)), survey.now)));
         let mut amendments = BTreeMap::new();
         let mut commands = Vec::from_iter(restore::confirmations(survey));
         commands.extend(deserted::update(&survey.roster));
@@ -173,7 +175,7 @@ impl Reconciler {
                 || self.must_leave(leaver) || survey.has_room_for(step.to, survey.seat_bytes(group));
             self.appetite(leaver) == Some(Appetite::Nothing)
                 || self.planned_returns.contains(step)
-                || !self.overflowed.contains_key(&step.to) && has_room()
+                || self.overflowed.keys().all(|&(server, _)| server != step.to) && has_room()
         };
         let is_possible_now = |step: &Move| {
             let (group, taker) = (&survey.roster.groups[step.group], &survey.roster.servers[&step.to]);

@@ -266,13 +266,16 @@ pub fn check_needless(survey: &ClusterSnapshot, leaver: ServerId) -> Result<(), 
 /// A *witness* has caught up, and has marked every write of an earlier epoch that it knows of. Any m of them know of
 /// every acknowledged write between them. If k of those have all their fragments, and have heard all that the other
 /// witnesses have to tell, then each such write can be decoded from those k.
+///
+/// With s spare seats it takes k + s, because s may be excused from any record. One that has volunteered for a record is among those s.
 fn shortfall(survey: &ClusterSnapshot, group: &Group, leaver: ServerId) -> Option<(usize, usize)> {
     let is_witness = |report: &&SeatReport| report.at == group.at() && is_witness(report);
     let others = group.code.seats().filter(|&seat| group.member(seat).server != leaver);
     let witnesses: Vec<_> =
         others.filter_map(|seat| Some((seat, survey.report(group, seat).filter(is_witness)?))).collect();
     let is_whole = |&&(seat, report): &&(Seat, &SeatReport)| {
-        report.wanted == 0 && witnesses.iter().all(|(_, other)| !other.uninformed.contains(seat))
+        report.wanted == report.volunteered
+            && witnesses.iter().all(|(_, other)| !other.uninformed.contains(seat))
     };
     let whole = witnesses.iter().filter(is_whole).count();
     [(witnesses.len(), group.code.m()), (whole, group.code.decodable_from())]

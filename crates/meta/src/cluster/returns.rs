@@ -62,51 +62,62 @@ pub fn forget(tables: &mut Tables, server: ServerId) -> Result<(), Error> {
 pub fn pending(survey: &ClusterSnapshot) -> Vec<Move> {
     let ways =
         survey.roster.lost_seats.iter().filter_map(|(&(id, to), &seat)| way_back(survey, id, seat, to));
-    ways.filter(|step| survey.live(step.to).is_some_and(|it| it.report.space.has_room_to_rebuild(0)))
-        .collect()
+    let has_room = |to| survey.live(to).is_some_and(|it| it.report.space.has_room_to_rebuild(0));
+    ways.filter(|step| has_room(step.to) && !crowds_a_domain(survey, step)).collect()
 }
 
 /// For each server that has been given more than it can hold: the seat of which it lacks most, if that can go back to its former.
 ///
 /// The service can only guess a seat's size, and the taker learns it as it catches up. A seat goes back to more room, so it
 /// cannot pass to and fro. But a taker that is full will never finish, while the former needs no room for the fragments that it has
-/// kept. So then the seat goes back to a full former too, unless that one `has_overflowed` itself.
+/// kept. So then the seat goes back even to a full former, or to one whose failure domain it was meant to leave, unless that one
+/// `has_overflowed` in this group itself.
 pub fn overflows(
     survey: &ClusterSnapshot,
-    has_overflowed: impl Fn(ServerId) -> bool,
+    has_overflowed: impl Fn(ServerId, GroupId) -> bool,
 ) -> Vec<(ServerId, Move)> {
     let overflow = |taker: ServerId| {
         let report = &survey.live(taker).filter(|pulse| !pulse.report.freeing)?.report;
         let debts = Vec::from_iter(survey.roster.groups_of(taker).filter_map(|group| {
             let seat = group.seat_of(taker).filter(|&seat| !group.member(seat).formers.is_empty())?;
             let owed = survey.report(group, seat).filter(|it| it.wanted > it.withheld)?;
-            Some((owed.wanted_bytes, group, seat))
+            Some((owed, group, seat))
         }));
-        if report.space.has_room_to_rebuild(debts.iter().map(|it| it.0).fold(0, u64::saturating_add)) {
+        let is_full = !report.space.has_room_to_rebuild(0) || debts.iter().any(|it| it.0.lacks_room_to_heal);
+        let owed_bytes = debts.iter().map(|it| it.0.wanted_bytes).fold(0, u64::saturating_add);
+        if !is_full && report.space.has_room_to_rebuild(owed_bytes) {
             return None;
         }
-        let ways = debts.into_iter().filter_map(|(bytes, group, seat)| {
+        let ways = debts.into_iter().filter_map(|(owed, group, seat)| {
             let [former] = &group.member(seat).formers[..] else { return None };
             let space = survey.live(former.server)?.report.space;
+            let step = way_back(survey, group.id, seat, former.server)?;
             let has_more_room = space.free > report.space.free && space.has_room_to_rebuild(0);
-            let is_last_resort = !report.space.has_room_to_rebuild(0) && !has_overflowed(former.server);
-            (has_more_room || is_last_resort)
-                .then_some((bytes, way_back(survey, group.id, seat, former.server)?))
+            let is_last_resort = is_full && !has_overflowed(former.server, group.id);
+            (has_more_room && !crowds_a_domain(survey, &step) || is_last_resort)
+                .then_some((owed.wanted_bytes, step))
         });
         Some((taker, ways.max_by_key(|&(bytes, _)| bytes)?.1))
     };
     survey.serving().filter_map(|server| overflow(server.id)).collect()
 }
 
-/// The move of a seat to an earlier holder, if that still has its shard and is fit to have it, given room.
+fn crowds_a_domain(survey: &ClusterSnapshot, step: &Move) -> bool {
+    survey.clashes(&survey.roster.groups[step.group], step.seat, &survey.roster.servers[&step.to])
+}
+
+/// The move of a seat to an earlier holder, if that still has its shard and is fit to have it, room and domain aside.
 fn way_back(survey: &ClusterSnapshot, id: GroupId, seat: Seat, to: ServerId) -> Option<Move> {
     let roster = &survey.roster;
     let server = survey.live(to).and(roster.servers.get(&to))?;
     let index = roster.groups.binary_search_by_key(&id, |group| group.id).ok()?;
     let group = &roster.groups[index];
     let is_sound = server.duty == AdminState::Serve && !survey.is_failing(to) && !survey.is_stand_in(to);
-    let fits = group.seat_of(to).is_none() && !survey.clashes(group, seat, server);
-    (is_sound && fits && survey.has_leftovers(to, group)).then_some(Move { group: index, seat, to })
+    (is_sound && group.seat_of(to).is_none() && survey.has_leftovers(to, group)).then_some(Move {
+        group: index,
+        seat,
+        to,
+    })
 }
 
 /// The change for a seat that is to go back, if its group is ready. Every member must be, because the owner begins blank.

@@ -89,3 +89,38 @@ fn a_new_server_gives_back_the_seats_that_it_cannot_hold_and_is_not_sent_them_ag
         assert!(file.read(0, bytes.len()).await.unwrap() == bytes);
     });
 }
+
+/// Two servers of a group turn out to share a rack, so one of their seats moves. Then all disks fill, until a rebuild
+/// may use only so many more bytes of each.
+fn move_out_of_a_rack(room: u64) {
+    scenario(async |site| {
+        let link = begin(site, 40).await;
+        site.world.node("s4").set_capacity(DISK_BYTES);
+        site.domain = Some("rack".into());
+        for name in ["s0", "s1"] {
+            site.stop(name).await;
+            site.start(name).await;
+        }
+        while !is_moving(&groups(&link).await) {
+            sleep(seconds(1) / 100).await;
+        }
+        for server in link.call(GetStatus).await.unwrap().servers {
+            let (node, space) = (site.world.node(server.address.trim_end_matches(":1")), server.space);
+            node.set_foreign_bytes(space.free.saturating_sub(space.used / 19 + room));
+        }
+        sleep(seconds(300)).await;
+        assert!(!is_moving(&groups(&link).await));
+        assert_eq!(link.call(GetStatus).await.unwrap().health, Health::Ok);
+        assert_eq!(crate::checks::check(site).await.problems, []);
+    });
+}
+
+#[test]
+fn a_move_out_of_a_crowded_rack_is_undone_if_its_taker_is_full() {
+    move_out_of_a_rack(0);
+}
+
+#[test]
+fn a_move_out_of_a_crowded_rack_is_undone_if_its_taker_has_room_for_only_some_fragments() {
+    move_out_of_a_rack(300 << 10);
+}

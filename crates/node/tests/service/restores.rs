@@ -823,6 +823,7 @@ fn a_server_that_is_removed_after_a_restore_is_not_awaited_again() {
 fn the_default_code_on_twelve_servers_is_restored_beside_dead_servers_with_no_operator() {
     for is_by_hand in [false, true] {
         scenario(async |site| {
+            site.without_long_grace();
             let link = site.cluster(12).await.with_deadline(None);
             let file = site.client("writer").await.create_path("f", Default::default()).await.unwrap();
             file.write_all(0, b"old").await.unwrap();

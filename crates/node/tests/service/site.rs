@@ -50,7 +50,9 @@ fn run_seeds(relays: bool, most: usize, test: &impl AsyncFn(&mut Site)) {
                 leader_trusts_clock: false,
                 relays,
                 grace: Tuning::default().cluster.grace,
+                long_grace: None,
                 engine,
+                domain: None,
                 key: key(),
             };
             timeout(seconds(3600), Box::pin(test(&mut site))).await.expect("the scenario got stuck");
@@ -70,6 +72,9 @@ pub struct Site {
     /// Off in most runs, because most tests stage their faults by cutting single paths.
     pub relays: bool,
     pub grace: Duration,
+    pub long_grace: Option<Duration>,
+    /// Otherwise each server is a failure domain of its own.
+    pub domain: Option<String>,
     /// Likewise, for all nodes.
     pub engine: engine::Options,
     /// For the nodes and clients that are started from now on.
@@ -100,7 +105,7 @@ impl Site {
             tuning.store.page_limit = self.page_limit;
             tuning.store.relays = self.relays;
             tuning.cluster.trusts_clock = self.leader_trusts_clock;
-            tuning.cluster.grace = self.grace;
+            (tuning.cluster.grace, tuning.cluster.long_grace) = (self.grace, self.long_grace);
             let (listen, meta) = (address.clone(), addresses(known));
             let config = Config {
                 dir: "/node".into(),
@@ -114,10 +119,15 @@ impl Site {
             };
             let node = match name.starts_with('m') {
                 true => Daemon::metadata(&host, config).await,
-                false => Daemon::storage(&host, config, None).await,
+                false => Daemon::storage(&host, config, self.domain.clone()).await,
             };
             self.nodes.insert(name.into(), node.expect("the node starts"));
         }
+    }
+
+    /// Has a dead server replaced after the usual grace, also where spare seats would make up for it much longer.
+    pub fn without_long_grace(&mut self) {
+        self.long_grace = Some(self.grace);
     }
 
     pub fn power_off(&self, names: &str) {

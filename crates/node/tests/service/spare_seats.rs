@@ -5,7 +5,7 @@ use std::cell::RefCell;
 use client::{Client, Stripes};
 use cue::Cue;
 use layout::Code;
-use protocol::cluster::{GetStatus, Traffic};
+use protocol::cluster::{GetStatus, Retire, Retirement, Traffic};
 use protocol::namespace::{Place, Recode};
 use protocol::store::Lookup;
 use protocol::{Group, Header, Seats};
@@ -494,6 +494,31 @@ fn free_seats_share_the_healing_for_a_holder_that_is_down_and_it_keeps_its_seat(
         scene.check().await;
         assert_eq!(scene.group_now().await.members[dead].since, before.members[dead].since);
         assert_eq!(site.world.count_rare(Cue::HealedAFragment), healed);
+        scene.read_back(site, RECORD * 16).await;
+    });
+}
+
+/// The free seats' disks fill, so their healing never ends.
+#[test]
+fn a_server_can_be_removed_while_free_seats_heal_for_it() {
+    scenario(async |site| {
+        let scene = Scene::with_grace(site, CODE, 20).await;
+        site.start("s15").await;
+        sleep(seconds(60)).await;
+        scene.write(RECORD / 2, 32).await;
+        let (dead, group) = (scene.mortal[0], scene.group_now().await);
+        let host = |seat: usize| group.members[seat].address.trim_end_matches(":1");
+        site.world.node(host(dead)).kill();
+        for node in (FILLED..15).map(|seat| site.world.node(host(seat))) {
+            node.set_capacity(node.used());
+        }
+        sleep(seconds(60)).await;
+        assert!(
+            site.world.count_rare(Cue::CalledUpForAnAbsentHolder)
+                > site.world.count_rare(Cue::HealedAFragment)
+        );
+        let removal = Retire { server: group.members[dead].server, how: Retirement::Remove };
+        scene.client.meta().call(removal).await.unwrap().unwrap();
         scene.read_back(site, RECORD * 16).await;
     });
 }

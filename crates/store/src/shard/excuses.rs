@@ -2,12 +2,18 @@
 //! entry in the log, so that it can tell later whether the record has lost any.
 
 use cue::Cue;
+use engine::Tables;
 use protocol::placing::Absence;
 use protocol::store::{Cursor, LogEntry};
 use protocol::{Epoch, Group, Header, Seats};
 
-use super::schema::{LOG, Logged, MissingReason, News, log_key};
-use super::{Result, Shard};
+use super::schema::{LOG, Logged, MissingReason, News, VOLUNTEERED, log_key};
+use super::{Result, Shard, ShardId};
+
+/// See [`protocol::cluster::SeatReport::volunteered`].
+pub(crate) fn volunteered(tables: &Tables, shard_id: ShardId) -> Result<u64> {
+    Ok(tables.get(VOLUNTEERED, &shard_id)?.unwrap_or(0))
+}
 
 impl Shard<'_, '_> {
     /// Acts on a peer's word that a record is complete, and that these seats still hold it.
@@ -36,6 +42,17 @@ impl Shard<'_, '_> {
         self.set_lack(&known, MissingReason::Excused).map(|()| true)
     }
 
+    /// Counts one more of the fragments that it wants in place of an absent holder, or one fewer.
+    pub(super) fn count_volunteered(&mut self, is_more: bool) -> Result<()> {
+        let mut count = volunteered(self.tables, self.shard_id)?;
+        self.count(&mut count, is_more, 1)?;
+        match count {
+            0 => self.tables.delete(VOLUNTEERED, &self.shard_id),
+            _ => self.tables.put(VOLUNTEERED, &self.shard_id, &count),
+        }
+        Ok(())
+    }
+
     /// Looks at a page of the log, backwards from a place, and wants the fragments that it [should](Absence::calls_up) supply.
     /// Returns where to go on.
     pub(crate) fn recount_page(
@@ -56,7 +73,7 @@ impl Shard<'_, '_> {
             let is_excused = entry.fragment.is_none() && !entry.is_wanted();
             if is_excused && absence.calls_up(seat, &entry.header, holders, group) {
                 tracing::debug!(rare = Cue::CalledUpForAnAbsentHolder.text(), header = ?entry.header);
-                self.set_lack(&entry, MissingReason::Inherited)?;
+                self.set_lack(&entry, MissingReason::Volunteered)?;
             }
         }
         Ok(last.filter(|_| is_full))

@@ -40,6 +40,7 @@ use protocol::{Epoch, FileId, Header, Seats};
 
 pub(crate) use bars::standing_bars;
 pub(crate) use earlier::{close_earlier, earlier_fragment};
+pub(crate) use excuses::volunteered;
 pub(crate) use facts::lacks_cut;
 pub(crate) use garbage::{LiveFiles, bury, close, free_some, has_garbage, is_buried, tombstones};
 pub(crate) use heal_turns::HealTurns;

@@ -644,6 +644,9 @@ impl Shard<'_, '_> {
         if let Some(wanted) = change(Entry::is_wanted) {
             self.set_wanted(key, header, wanted)?;
         }
+        if let Some(is_more) = change(|entry| entry.is_wanted() && entry.lack == MissingReason::Volunteered) {
+            self.count_volunteered(is_more)?;
+        }
         if let Some(damaged) = change(|entry| entry.damaged.is_some()) {
             let mut ledger = ledger(self.tables, self.shard_id)?;
             self.count(&mut ledger.damaged, damaged, 1)?;

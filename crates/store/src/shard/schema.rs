@@ -33,6 +33,8 @@ pub(super) const RECORDS: Table<RecordKey, Entry> = Table::new(8);
 pub(super) const UNMARKED: Table<RecordKey, Unmarked> = Table::new(9);
 /// Marked records whose fragment is [wanted](Entry::is_wanted), by the queue in which they wait to be healed.
 pub(super) const WANTED: Table<(ShardId, HealQueue, RecordKey), ()> = Table::new(10);
+/// How many of those each shard has [volunteered](MissingReason::Volunteered) for, if any.
+pub(super) const VOLUNTEERED: Table<ShardId, u64> = Table::new(87);
 /// Chunks to compact, and whether each has been left alone since the compactor last looked.
 pub(super) const UNTIDY: Table<ChunkKey, bool> = Table::new(11);
 /// Chunks that may hold covered records, and whether nothing has queued each again since its pass began.
@@ -357,6 +359,8 @@ pub(crate) enum MissingReason {
     EntrustedTentative,
     /// The record is marked, and other seats have all the fragments that it needs: see [`protocol::placing`].
     Excused,
+    /// It was excused, and now wants the fragment in place of a holder that is absent.
+    Volunteered,
 }
 
 impl Entry {

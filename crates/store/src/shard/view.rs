@@ -210,7 +210,7 @@ impl Shard<'_, '_> {
             }
             MissingReason::EntrustedTentative => Holding::EntrustedTentative,
             MissingReason::Excused => Holding::Excused,
-            MissingReason::Inherited => Holding::Inherited(MemberState::Joining),
+            MissingReason::Inherited | MissingReason::Volunteered => Holding::Inherited(MemberState::Joining),
             // One source cannot keep a record undecided for good, unless it is a compaction, which needs all n.
             MissingReason::Entrusted if !entry.header.is_compaction() => {
                 Holding::Inherited(MemberState::Waiting)

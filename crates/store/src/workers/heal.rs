@@ -298,6 +298,10 @@ fn check_room(context: &ShardContext, priority: Priority, bytes: u64) -> Option<
     if !has_room {
         tracing::debug!(group = %context.group.id, "no room to heal a fragment");
     }
+    let _epoch_may_end = context.step(|member, _| {
+        member.lacks_room_to_heal = !has_room;
+        Ok(())
+    });
     has_room.then_some(())
 }
 

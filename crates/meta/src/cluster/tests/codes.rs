@@ -142,3 +142,16 @@ async fn with_spare_seats_servers_that_are_down_keep_their_seats_for_as_long_as_
     let replaced = (0..28).filter(|&seat| now(&cluster)[seat] != before[seat]);
     assert_eq!(Vec::from_iter(replaced), [2, 3, 4, 5]);
 }
+
+#[tokio::test]
+async fn a_server_that_is_down_loses_its_seat_once_writers_wait_for_a_compaction() {
+    let mut cluster = Cluster::with_code(16, code("8+3+3")).await;
+    let member = |cluster: &Cluster, seat: usize| cluster.roster().groups[0].members[seat].server.0;
+    let (down, bloated) = (member(&cluster, 9), member(&cluster, 0));
+    cluster.stop([down]);
+    cluster.pass(100);
+    assert_eq!(member(&cluster, 9), down);
+    cluster.bloated.insert(bloated);
+    cluster.pass(2);
+    assert_ne!(member(&cluster, 9), down);
+}

@@ -48,6 +48,8 @@ struct Cluster {
     awaiting_compaction: BTreeSet<u64>,
     /// Those that have an unmarked write of an earlier epoch.
     unmarked: BTreeSet<u64>,
+    /// Those that refuse overwrites for lack of compactions.
+    bloated: BTreeSet<u64>,
     disks: BTreeMap<u64, Space>,
     traffic: BTreeMap<u64, Traffic>,
     _directory: tempfile::TempDir,
@@ -74,6 +76,7 @@ impl Cluster {
             lagging: BTreeSet::new(),
             awaiting_compaction: BTreeSet::new(),
             unmarked: BTreeSet::new(),
+            bloated: BTreeSet::new(),
             disks: BTreeMap::new(),
             traffic: BTreeMap::new(),
             _directory: directory,
@@ -140,6 +143,8 @@ impl Cluster {
             fenced: false,
             wanted,
             withheld: 0,
+            volunteered: 0,
+            lacks_room_to_heal: false,
             damaged: 0,
             wanted_bytes: wanted,
             undecided: 0,
@@ -161,6 +166,7 @@ impl Cluster {
             server,
             boot,
             space,
+            needs_compaction: self.bloated.contains(&id),
             seats: roster.groups_of(server).map(seat).collect(),
             traffic: self.traffic.get(&id).copied().unwrap_or_default(),
             ..Heartbeat::default()
