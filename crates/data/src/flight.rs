@@ -348,7 +348,8 @@ impl Sender {
                     let lacks_only_room = flight.state.lock().sending.lacks_only_room();
                     flight.held_back.lock().awaits_room = lacks_only_room;
                     flight.step(|state| state.tick(Instant::now()));
-                    if flight.roster.calls_for_wide(flight.header.stripe.code) {
+                    // A claim has one attempt, and a release its claim's code, so neither could start over as a wide record.
+                    if !flight.header.is_claim_or_release() && flight.roster.calls_for_wide(flight.header.stripe.code) {
                         return Err(Stop::Again);
                     }
                 }

@@ -2,6 +2,8 @@
 //!
 //! The holder may accept a write only while every rival must wait for it. A rival needs a write quorum, so that takes standing
 //! watch sessions with a read quorum of the members that found the range vacant. The metadata service plays no part.
+//!
+//! A claim is a narrow record. While too much of the core is down or slow, it is a wide one, which goes around those by spare seats.
 
 use std::ops::Range;
 use std::sync::atomic::Ordering::SeqCst;
@@ -13,7 +15,7 @@ use futures::future::{BoxFuture, ready};
 use futures::{FutureExt, StreamExt};
 use layout::{Piece, Stripe};
 use parking_lot::Mutex;
-use protocol::quorum::{Tally, read_quorum, takes_offers};
+use protocol::quorum::{Tally, is_quorum, read_quorum, takes_offers};
 use protocol::size::Reach;
 use protocol::store::{Reserve, Vacancy};
 use protocol::watch::{Kind, READER_TERM};
@@ -137,7 +139,7 @@ impl File {
         anchor: Option<u64>,
         news: Arc<Notify>,
     ) -> std::result::Result<Option<Claim>, Stop> {
-        let (servers, code, start) = (self.servers(), roster.group.code.core(), piece.range.start);
+        let (servers, code, start) = (self.servers(), roster.small_code(), piece.range.start);
         let stripe = Stripe { code, chunk: piece.chunk, range: start..start, salt: 0 };
         let terms = ClaimTerms { end: piece.range.end, token: self.token(), anchor };
         let wanted = self.claim_header(roster.group.epoch, stripe.clone(), terms, Version::default());
@@ -150,17 +152,22 @@ impl File {
         let sessions = Arc::new(Mutex::new(vec![None; code.n()]));
         let ask = |round: &mut Round<Reserve>, seat: protocol::Seat| {
             let (group, header, sessions) = (roster.group.id, wanted.clone(), sessions.clone());
+            // A narrow rival meets only the core, so no other member's session gives any right.
+            let is_in_core = code.core().has_seat(seat);
             let reply = watch.for_read(self).reserve(servers, roster.peer(seat), group, header);
             round.expect(seat, async move {
                 let (vacancy, term) = reply.await?;
-                sessions.lock()[seat.index()] = Some(term);
+                sessions.lock()[seat.index()] = is_in_core.then_some(term);
                 Ok((vacancy, bytes::Bytes::new()))
             });
         };
         code.seats().for_each(|seat| ask(&mut round, seat));
         let (mut vacant, mut end, mut highest) = (Tally::default(), terms.end, Version::default());
         while !vacant.completes_record(code, roster.group.code) {
-            if vacant.size() + round.waiting().len() <= code.k() || round.waiting().is_empty() {
+            if roster.calls_for_wide(code) {
+                return Err(Stop::Again);
+            }
+            if !is_quorum(code, vacant.seats() | round.waiting()) || round.waiting().is_empty() {
                 return Ok(None);
             }
             match round.next().await? {

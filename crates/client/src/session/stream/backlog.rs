@@ -17,8 +17,10 @@ const BYTES_MIN: u64 = 8 << 20;
 const CROWDED_BYTES_MIN: u64 = 4 << 20;
 const CROWD: usize = 4;
 const BYTES_MAX: u64 = 48 << 20;
-/// A record of one of 16,384 streams takes many seconds. So a write may pass the bound once it has waited this long for it.
-const WAIT_MAX: Duration = Duration::from_secs(4);
+/// A stream's records usually go to one group, and are late together. So a write may pass the bound once it has waited this long for it.
+const WAIT_MAX: Duration = Duration::from_secs(1);
+/// A record of one of 16,384 streams takes many seconds, and a write every second would be more than the stream lands.
+const CROWDED_WAIT_MAX: Duration = Duration::from_secs(4);
 
 pub(super) struct Backlog {
     /// The end of the furthest record that has landed.
@@ -28,6 +30,7 @@ pub(super) struct Backlog {
     /// How many records are on their way.
     under_way: usize,
     last_admitted: Instant,
+    wait_max: Duration,
     /// What the stream lands in [`BACKLOG_TIME`], by its last record, up to the limit.
     pace: u64,
 }
@@ -43,13 +46,22 @@ pub(super) struct Departure {
 impl Backlog {
     pub fn new(start: u64) -> Self {
         let (limit, least) = (BYTES_MIN, BYTES_MIN);
-        Self { landed: start, limit, least, under_way: 0, last_admitted: Instant::now(), pace: 0 }
+        Self {
+            landed: start,
+            limit,
+            least,
+            under_way: 0,
+            last_admitted: Instant::now(),
+            wait_max: WAIT_MAX,
+            pace: 0,
+        }
     }
 
     /// For a stream that begins beside so many others.
     pub fn share_with(&mut self, others: usize) {
         if others >= CROWD {
             (self.limit, self.least) = (CROWDED_BYTES_MIN, CROWDED_BYTES_MIN);
+            self.wait_max = CROWDED_WAIT_MAX;
         }
     }
 
@@ -63,7 +75,7 @@ impl Backlog {
         let ahead = offset - self.landed;
         ahead < self.limit
             || ahead < BYTES_MIN && self.under_way == 0
-            || ahead < BYTES_MAX && self.last_admitted.elapsed() >= WAIT_MAX
+            || ahead < BYTES_MAX && self.last_admitted.elapsed() >= self.wait_max
     }
 
     pub fn note_admitted(&mut self, now: Instant) {
@@ -84,5 +96,20 @@ impl Backlog {
         self.limit =
             ideal.clamp(self.limit.saturating_sub(step), self.limit + step).clamp(self.least, BYTES_MAX);
         self.pace = ideal.min(self.limit);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn past_its_bound_a_stream_is_slowed_long_before_it_is_stopped() {
+        let mut backlog = Backlog::new(0);
+        assert!(backlog.admits(BYTES_MIN - 1) && !backlog.admits(BYTES_MIN));
+        tokio::time::advance(Duration::from_secs(1)).await;
+        assert!(backlog.admits(BYTES_MIN) && !backlog.admits(BYTES_MAX));
+        backlog.note_admitted(Instant::now());
+        assert!(!backlog.admits(BYTES_MIN + 1));
     }
 }

@@ -1,12 +1,12 @@
 //! Flow control of flushes, on simulated links with byte rates. Times are simulated, and so the same in every run.
 
-use client::Client;
+use client::{Client, Stripes};
 use cue::Cue;
 use futures::future::join_all;
 use protocol::cluster::{GetStatus, Traffic};
 use tokio::time::{Instant, sleep};
 
-use super::{MIB, assert_same, open, pattern, write, write_behind};
+use super::{CALL, MIB, assert_same, open, pattern, read_all, write, write_behind};
 use crate::site::{Site, scenario, seconds};
 use crate::voters::await_health;
 
@@ -22,15 +22,20 @@ struct Checkpoint {
     traffic: Traffic,
 }
 
-/// Ranks on two nodes write a file, with so many of the servers at a tenth of the speed. Every byte is read back.
-async fn checkpoint(site: &mut Site, code: &str, slow: usize) -> Checkpoint {
-    let code: layout::Code = code.parse().unwrap();
+async fn start(site: &mut Site, code: layout::Code) -> Vec<String> {
     let names = Vec::from_iter((0..SERVERS).map(|nth| format!("s{nth}")));
     site.engine = engine::Options { segment_bytes: 4 << 20, batch_bytes: 2 << 20, ..engine::Options::tiny() };
     site.start(&format!("m0 {}", names.join(" "))).await;
     let link = site.link("m0");
     link.format(SERVERS as u32, Some(code), |_| {}).await.unwrap();
     await_health(&link).await;
+    names
+}
+
+/// Ranks on two nodes write a file, with so many of the servers at a tenth of the speed. Every byte is read back.
+async fn checkpoint(site: &mut Site, code: &str, slow: usize) -> Checkpoint {
+    let code: layout::Code = code.parse().unwrap();
+    let names = start(site, code).await;
     let nodes = [site.client_with("a", write_behind()).await, site.client_with("b", write_behind()).await];
     let files = [open(&nodes[0]).await, open(&nodes[1]).await];
     let files = join_all((0..RANKS).map(|rank| nodes[rank as usize % 2].open(files[0].id()))).await;
@@ -85,4 +90,35 @@ fn beside_three_slow_servers_a_checkpoint_goes_at_the_sum_of_the_speeds_and_noth
         assert!(slowdown < 1.4, "{slowdown}");
         assert_eq!(traffic.healed, 0);
     });
+}
+
+/// Three of a core of seven leave no quorum for a narrow claim.
+#[test]
+fn a_stream_goes_on_under_wide_claims_while_too_much_of_a_core_is_down() {
+    for is_silent in [false, true] {
+        scenario(async |site| {
+            site.grace = seconds(3600);
+            start(site, "8+3+4".parse().unwrap()).await;
+            let holder = site.client_with("holder", write_behind()).await;
+            let (file, end) = (open(&holder).await, 10 * MIB + 99);
+            let Stripes::File { layout, groups, .. } = holder.get_stripes(file.id()).await.unwrap() else {
+                panic!("it is a file");
+            };
+            let group = groups.iter().find(|it| it.id == layout.first_group()).unwrap();
+            let dead = Vec::from_iter(group.members[..3].iter().map(|it| it.address.trim_end_matches(":1")));
+            for node in dead.iter().map(|name| site.world.node(name)) {
+                if is_silent { node.power_off() } else { node.kill() }
+            }
+            let buffered = write(&file, 0, 0..end, CALL).await;
+            assert!(end / CALL - buffered < 20, "only {buffered} calls were buffered");
+            let reader = site.client("reader").await.open_path("f").await.unwrap();
+            assert_same(&reader.read(end - 9, 9).await.unwrap(), &pattern(0, end - 9..end));
+            file.sync().await.unwrap();
+            site.world.node("holder").kill();
+            assert_same(&read_all(&reader).await, &pattern(0, 0..end));
+            site.start(&dead.join(" ")).await;
+            await_health(&site.link("m0")).await;
+            assert_eq!(crate::checks::check(site).await.problems, []);
+        });
+    }
 }
