@@ -295,6 +295,7 @@ The three seeds without relays, and the verdict, are unchanged. Nobody else has 
 
 | Test | Change | Why |
 |---|---|---|
-| `twelve_servers_outlive_a_power_cut_that_destroys_the_metadata_node_and_a_voter`, `the_default_code_on_twelve_servers_is_restored_beside_dead_servers_with_no_operator` | The long grace is set to the usual one. Their limits are unchanged. | Twelve servers now get 8+2+1, where a dead server keeps its seats for 15 minutes by design. |
+| `the_default_code_on_twelve_servers_is_restored_beside_dead_servers_with_no_operator` | The long grace is set to the usual one. Its limits are unchanged. | It grows to thirteen servers, and so to 8+2+1, where a dead server keeps its seats for 15 minutes by design. |
+| The tests of how many spare seats a cluster gets | Each number needs one more domain. | [That rule changed](placing-spare-seats.md#how-many). |
 | The reconciler's unit tests | The fixture says that it wants no further spare seats. | It names its code, and `format --code` does the same. |
 | FC8's scene | It also fails unless health returns. | It had accepted a move that stood still, if `status` named the lack of room. |

@@ -8,11 +8,11 @@
 
 | bound | at 16+4 | why |
 |---|--:|---|
-| The failure domains, less one | 8 on 29 domains | A drain needs a domain outside the group. |
+| The failure domains, less two | 8 on 30 domains | A drain needs a domain outside the group. At first only that one was left, and a test of 13 servers that lost two never became healthy again, though its dense code had. |
 | Twice the parities | 8 | Every seat keeps a row for every record, and a group's idle messages grow with the square of its seats. More were not measured. |
 | K - M - 2 | 10 | At K - M - 1 a read beside untrusted clocks asks one more member. So 4+2 gets none, though 4+2+1 is a valid code. |
 
-The wish is a replicated row, and a cluster without the row goes by one constant, `SPARE_SEATS_BY_DEFAULT`. So that constant also decides for upgraded clusters.
+The wish is a replicated row. A cluster without the row wants them, so an upgraded cluster gets them too.
 The stored record of a format could not take a new field, since released disks have it, and so the wish has a command of its own.
 
 A growing cluster gets more. Each number is a code with its own groups, which stay until their files are migrated. To add one seat for each new server would make eight sets of groups between 21 and 29 servers.

@@ -89,11 +89,11 @@ impl Code {
 
     /// The same code with as many spare seats as suit so many failure domains, which may be none.
     ///
-    /// One domain stays outside each group, so that a server can be drained. Each seat keeps a row for every record, so there are
-    /// no more than twice the parities: 16+4+8, 12+3+6 or 8+2+4. And they stop one short of what [`Self::with_spares`] allows,
-    /// because with that many a read must ask one more member.
+    /// Two domains stay outside each group, so that it can become whole again after two losses: until then it makes no compaction.
+    /// Each seat keeps a row for every record, so there are no more than twice the parities: 16+4+8, 12+3+6 or 8+2+4.
+    /// And they stop one short of what [`Self::with_spares`] allows, because with that many a read must ask one more member.
     pub fn with_spares_for(self, domains: usize) -> Code {
-        let room = domains.saturating_sub(1).min(MAX_SEATS).saturating_sub(self.filled());
+        let room = domains.saturating_sub(2).min(MAX_SEATS).saturating_sub(self.filled());
         let spares = room.min(2 * self.losses()).min(self.k().saturating_sub(self.losses() + 2));
         self.with_spares(spares).unwrap_or(self)
     }
@@ -245,7 +245,7 @@ mod tests {
     #[test]
     fn a_code_gets_the_spare_seats_that_it_and_the_domains_allow() {
         let sized = |code: &str, domains| code.parse::<Code>().unwrap().with_spares_for(domains).to_string();
-        assert_eq!([21, 22, 29, 1000].map(|it| sized("16+4", it)), ["16+4", "16+4+1", "16+4+8", "16+4+8"]);
+        assert_eq!([22, 23, 30, 1000].map(|it| sized("16+4", it)), ["16+4", "16+4+1", "16+4+8", "16+4+8"]);
         let codes = ["12+3", "8+2", "6+2", "4+2", "2+2", "1+2", "8+1", "26+4"].map(|code| sized(code, 64));
         assert_eq!(codes, ["12+3+6", "8+2+4", "6+2+2", "4+2", "2+2", "1+2", "8+1", "26+4+2"]);
     }

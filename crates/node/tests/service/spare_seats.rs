@@ -509,6 +509,8 @@ fn a_server_can_be_removed_while_free_seats_heal_for_it() {
         let (dead, group) = (scene.mortal[0], scene.group_now().await);
         let host = |seat: usize| group.members[seat].address.trim_end_matches(":1");
         site.world.node(host(dead)).kill();
+        // No seat moves off a full server once another is known to be down.
+        sleep(seconds(12)).await;
         for node in (FILLED..15).map(|seat| site.world.node(host(seat))) {
             node.set_capacity(node.used());
         }
@@ -555,7 +557,7 @@ fn a_cluster_gains_spare_seats_for_new_files_and_old_ones_can_be_migrated() {
         let Stripes::File { layout, .. } = scene.client.get_stripes(new.id()).await.unwrap() else {
             panic!("it is a file");
         };
-        assert_eq!(layout.code.to_string(), "8+3+3");
+        assert_eq!(layout.code.to_string(), "8+3+2");
         scene.read_back(site, RECORD * RECORDS).await;
 
         let (id, (parent, name)) =
@@ -576,7 +578,7 @@ fn format_gives_as_many_spare_seats_as_the_domains_allow() {
         site.start(&format!("m0 {}", Vec::from_iter((0..13).map(|nth| format!("s{nth}"))).join(" "))).await;
         let link = site.link("m0");
         link.format(13, None, |_| {}).await.unwrap();
-        assert_eq!(link.call(GetStatus).await.unwrap().groups_by_code, [("8+2+2".parse().unwrap(), 13)]);
+        assert_eq!(link.call(GetStatus).await.unwrap().groups_by_code, [("8+2+1".parse().unwrap(), 13)]);
     });
 }
 

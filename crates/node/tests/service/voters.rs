@@ -60,7 +60,6 @@ pub async fn await_health(link: &MetaLink) {
 fn twelve_servers_outlive_a_power_cut_that_destroys_the_metadata_node_and_a_voter() {
     for returns_empty in [false, true] {
         scenario(async |site| {
-            site.without_long_grace();
             let link = site.cluster(12).await;
             make_all(&link, 0..19).await;
             let file = site.client("writer").await.create_path("19", Default::default()).await.unwrap();

@@ -103,7 +103,7 @@ async fn a_cluster_that_wants_spare_seats_gains_them_in_a_few_steps_as_it_grows(
         codes.push(cluster.layout(0, None).unwrap().code.spares());
         cluster.start(server);
     }
-    assert_eq!(codes, [1, 2, 2, 4, 4, 4, 4, 8, 8]);
+    assert_eq!(codes, [0, 1, 2, 2, 4, 4, 4, 4, 8]);
     assert_eq!(cluster.layout(0, None).unwrap().first_code, Some(code("5+4")));
 }
 
