@@ -29,13 +29,14 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use futures::future::BoxFuture;
-use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::io::AsyncWrite;
 
 pub use budget::{Budget, Charge};
 pub use dial_budget::{DialBudget, DialPriority};
 pub use disk::{Access, BLOCK, Disk, DiskFile, Hazard, SECTOR, Space};
 pub use hypervisor::may_be_frozen;
 pub use runner::start_runner;
+pub use socket::Incoming;
 pub use stopwatch::Stopwatch;
 pub use task::{Step, Task};
 
@@ -107,7 +108,7 @@ pub struct Stream {
     /// The addresses and ports of both ends. It is the same at both, unless a relay or address translation lies between them.
     pub route: String,
     /// What the other end sends.
-    pub reader: Box<dyn AsyncRead + Send + Unpin>,
+    pub reader: Box<dyn Incoming>,
     /// What it receives.
     pub writer: Box<dyn AsyncWrite + Send + Unpin>,
 }

@@ -4,6 +4,7 @@
 //! packet, and wake the lane for it.
 
 use std::io::{self, IoSlice};
+use std::os::fd::AsRawFd;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll};
@@ -13,6 +14,13 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 
 use crate::lanes::{Place, current_place};
+
+/// The receiving half of a connection.
+pub trait Incoming: AsyncRead + Send + Unpin {
+    /// Lets a read that is waiting, and every later one, sleep until this many bytes are there or the connection ends. The
+    /// caller must be sure that so many will come. It starts at 1.
+    fn set_low_water(&mut self, bytes: usize) -> io::Result<()>;
+}
 
 /// One clone reads, and another writes.
 #[derive(Clone)]
@@ -57,6 +65,25 @@ impl AsyncRead for Socket {
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
         Pin::new(&mut *self.here()?).poll_read(context, buffer)
+    }
+}
+
+impl Incoming for Socket {
+    #[allow(unsafe_code, reason = "rustix does not have SO_RCVLOWAT")]
+    fn set_low_water(&mut self, bytes: usize) -> io::Result<()> {
+        let (socket, bytes) = (self.here()?, libc::c_int::try_from(bytes).unwrap_or(libc::c_int::MAX));
+        let len = size_of_val(&bytes) as libc::socklen_t;
+        // SAFETY: the kernel reads `len` bytes, which is the size of `bytes`.
+        let status = unsafe {
+            libc::setsockopt(
+                socket.as_raw_fd(),
+                libc::SOL_SOCKET,
+                libc::SO_RCVLOWAT,
+                (&raw const bytes).cast(),
+                len,
+            )
+        };
+        if status == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
     }
 }
 

@@ -7,6 +7,9 @@
 //! The thread keeps it for its next connection, so that all of them read into the same cached memory.
 //!
 //! A long bulk is received onto a block of memory, so that a storage server can write it to its disk from there.
+//!
+//! A large frame arrives as many packets, and to be woken for each costs more than to copy it. So the socket's *low-water mark*
+//! is raised while much of a frame is still to come. See `journal/restart-round-trips.md`.
 
 use std::cell::Cell;
 use std::io;
@@ -14,8 +17,8 @@ use std::pin::pin;
 use std::task::{Context, Poll, ready};
 
 use bytes::BufMut;
-use host::BLOCK;
-use tokio::io::{AsyncRead, AsyncReadExt};
+use host::{BLOCK, Incoming};
+use tokio::io::AsyncReadExt;
 
 use crate::Message;
 use crate::cipher::Cipher;
@@ -27,6 +30,10 @@ const SPARE: usize = 256;
 const SMALL: usize = READ_AHEAD / 2;
 /// A bulk of this length or more is aligned. The log copies shorter ones in any case.
 const ALIGNED_BULK_MIN: usize = 32 << 10;
+/// The low-water mark is raised only for at least this many bytes, because that takes two system calls...
+const LOW_WATER_MIN: usize = 32 << 10;
+/// ...and to this at most, because the bytes wait in the kernel's memory.
+const LOW_WATER_MAX: usize = 256 << 10;
 
 thread_local! {
     /// An empty read-ahead buffer that no connection is using.
@@ -34,7 +41,7 @@ thread_local! {
 }
 
 pub(crate) struct Inbox {
-    reader: Box<dyn AsyncRead + Send + Unpin>,
+    reader: Box<dyn Incoming>,
     cipher: Cipher,
     ahead: Vec<u8>,
     /// How much of `ahead` has been used.
@@ -43,6 +50,8 @@ pub(crate) struct Inbox {
     arriving: Option<Body>,
     /// Whether the last frame was small, which is the guess for the next.
     expects_small: bool,
+    /// The socket's, as it was last set.
+    low_water: usize,
 }
 
 struct Body {
@@ -50,6 +59,8 @@ struct Body {
     /// Padding up to `start`, and then what has arrived.
     bytes: Vec<u8>,
     start: usize,
+    /// See [`Inbox::note_tick`].
+    is_slow: bool,
 }
 
 impl Body {
@@ -58,7 +69,7 @@ impl Body {
         let mut bytes = Vec::<u8>::with_capacity(alignment - 1 + prefix.body_and_tags() + spare);
         let start = (bytes.as_ptr().addr() + prefix.head).wrapping_neg() % alignment;
         bytes.resize(start, 0);
-        Self { prefix, bytes, start }
+        Self { prefix, bytes, start, is_slow: false }
     }
 
     fn end(&self) -> usize {
@@ -67,7 +78,7 @@ impl Body {
 }
 
 impl Inbox {
-    pub(crate) fn new(reader: Box<dyn AsyncRead + Send + Unpin>, cipher: Cipher) -> Self {
+    pub(crate) fn new(reader: Box<dyn Incoming>, cipher: Cipher) -> Self {
         Self {
             reader,
             cipher,
@@ -76,6 +87,7 @@ impl Inbox {
             offered: None,
             arriving: None,
             expects_small: true,
+            low_water: 1,
         }
     }
 
@@ -108,7 +120,7 @@ impl Inbox {
             self.taken += wanted;
         }
         let whole = self.arriving.take_if(|body| body.bytes.len() == body.end());
-        let Some(Body { prefix, bytes, start }) = whole else { return Ok(None) };
+        let Some(Body { prefix, bytes, start, .. }) = whole else { return Ok(None) };
         Ok(Some((prefix.call, prefix.open_body(bytes, start, &mut self.cipher)?)))
     }
 
@@ -136,11 +148,30 @@ impl Inbox {
         };
         if read.is_pending() {
             self.give_up_buffer();
+            self.adjust_low_water()?;
         }
         Poll::Ready(match ready!(read)? {
             0 => Err(io::Error::new(io::ErrorKind::UnexpectedEof, "the peer closed it")),
             read => Ok(read),
         })
+    }
+
+    /// Call it at each tick, and then read again. The rest of a frame that has begun is read as it comes, so that a slow link is
+    /// not taken for a silent one.
+    pub(crate) fn note_tick(&mut self) {
+        self.arriving.iter_mut().for_each(|body| body.is_slow = true);
+    }
+
+    /// Before each wait. The mark must never be above what the peer is sure to send.
+    fn adjust_low_water(&mut self) -> io::Result<()> {
+        let to_come =
+            self.arriving.as_ref().filter(|it| !it.is_slow).map_or(0, |it| it.end() - it.bytes.len());
+        let mark = if to_come >= LOW_WATER_MIN { to_come.min(LOW_WATER_MAX) } else { 1 };
+        if std::mem::replace(&mut self.low_water, mark) == mark {
+            Ok(())
+        } else {
+            self.reader.set_low_water(mark)
+        }
     }
 
     /// Keeps only the few bytes of an unfinished prefix.

@@ -240,10 +240,32 @@ impl Outbox {
 
 #[cfg(test)]
 mod tests {
+    use std::sync::mpsc;
     use std::task::Waker;
+
+    use tokio::io::{AsyncRead, DuplexStream, ReadBuf};
 
     use super::*;
     use crate::inbox::Inbox;
+
+    /// Reports each low-water mark that is set.
+    struct Reader(DuplexStream, mpsc::Sender<usize>);
+
+    impl host::Incoming for Reader {
+        fn set_low_water(&mut self, bytes: usize) -> io::Result<()> {
+            self.1.send(bytes).map_err(io::Error::other)
+        }
+    }
+
+    impl AsyncRead for Reader {
+        fn poll_read(
+            mut self: std::pin::Pin<&mut Self>,
+            context: &mut Context<'_>,
+            buffer: &mut ReadBuf<'_>,
+        ) -> Poll<io::Result<()>> {
+            std::pin::Pin::new(&mut self.0).poll_read(context, buffer)
+        }
+    }
 
     /// One direction of a connection, whose socket is full after `room` bytes.
     struct Wire {
@@ -251,16 +273,18 @@ mod tests {
         inbox: Inbox,
         room: usize,
         in_flight: VecDeque<Message>,
+        marks: mpsc::Receiver<usize>,
     }
 
     impl Wire {
         fn new(room: usize, bulk: Protection) -> Self {
-            let (writer, reader) = tokio::io::duplex(room);
+            let ((writer, reader), (report, marks)) = (tokio::io::duplex(room), mpsc::channel());
             Self {
                 outbox: Outbox::new(Box::new(writer), Cipher::new([1; 32], bulk)),
-                inbox: Inbox::new(Box::new(reader), Cipher::new([1; 32], bulk)),
+                inbox: Inbox::new(Box::new(Reader(reader, report)), Cipher::new([1; 32], bulk)),
                 room,
                 in_flight: VecDeque::new(),
+                marks,
             }
         }
 
@@ -304,6 +328,23 @@ mod tests {
             };
             assert!(received == sent && received.bulk[0].as_ptr().addr().is_multiple_of(host::BLOCK));
         }
+    }
+
+    #[test]
+    fn a_reader_sleeps_for_the_rest_of_a_large_frame_and_no_longer_unless_the_frame_is_slow() {
+        let mut wire = Wire::new(100 << 10, Protection::Encrypted);
+        let marks_in_kib = |wire: &mut Wire| {
+            wire.fill_and_drain().unwrap();
+            Vec::from_iter(wire.marks.try_iter().map(|bytes| bytes >> 10))
+        };
+        wire.send(vec![1; 450 << 10].into());
+        assert_eq!([(); 5].map(|()| marks_in_kib(&mut wire)), [[256], [250], [150], [50], [0]]);
+        assert!(wire.in_flight.is_empty());
+
+        wire.send(vec![1; 450 << 10].into());
+        assert_eq!(marks_in_kib(&mut wire), [256]);
+        wire.inbox.note_tick();
+        assert_eq!([(); 4].map(|()| marks_in_kib(&mut wire)).concat(), [0]);
     }
 
     /// The wires take turns, so they also hand the thread's buffers to one another in the middle of frames.

@@ -7,7 +7,7 @@ use std::sync::{Arc, Weak};
 use std::task::{Context, Poll, Waker, ready};
 
 use bytes::{Buf, Bytes};
-use host::Stream;
+use host::{Incoming, Stream};
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::time::{Instant, Sleep, sleep_until};
@@ -100,6 +100,13 @@ struct Reader {
     timer: Option<Pin<Box<Sleep>>>,
     /// How many of the next bytes have booked the links' byte rates, and when they have crossed.
     booked: Option<(usize, Instant)>,
+}
+
+/// A simulated wake-up costs nothing, so the reader is woken for every segment.
+impl Incoming for Reader {
+    fn set_low_water(&mut self, _: usize) -> io::Result<()> {
+        Ok(())
+    }
 }
 
 impl AsyncRead for Reader {

@@ -70,6 +70,7 @@ impl<'a> Connection<'a> {
                 self.deliver_replies()?;
             } else if !wrote {
                 ready!(self.ticker.poll(context, !self.sent.is_empty()));
+                self.inbox.note_tick();
                 if self.unheard.tick(!self.sent.is_empty()) > PATIENCE {
                     return Poll::Ready(Err(no_answer()));
                 }

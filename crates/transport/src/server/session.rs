@@ -251,6 +251,7 @@ impl Session {
 
     fn tick(&mut self) -> io::Result<()> {
         let patience = |budget: &Budget| if budget.is_spent() { PATIENCE / 2 } else { PATIENCE };
+        self.inbox.note_tick();
         let account = &self.caller.account;
         if self.unheard.tick(self.admitted.is_some()) > patience(&account.requests) {
             return Err(io::Error::new(TOO_SLOW, "the caller stalled in the middle of a request"));
