@@ -45,6 +45,8 @@ stages! {
     StoreCommit = "store_commit": "A fragment's wait for the disk",
     MountSync = "mount_sync": "An fsync or a close, from the kernel's request to the reply",
     MountRead = "mount_read": "A read, from the kernel's request to the reply",
+    ReadConfirm = "read_confirm": "A read's wait for servers to tell the time, if the mount does not trust its clocks",
+    BlockWait = "block_wait": "A read's further wait for bytes that were fetched ahead and have not come",
     ChunkLookup = "chunk_lookup": "Asking a group for the records and bytes in a range",
     ChunkAssemble = "chunk_assemble": "Checking, decoding and copying those bytes, and fetching any that are missing",
     StoreRead = "store_read": "A client's read in the server, with its disk",
