@@ -2,6 +2,7 @@
 
 pub(crate) mod claim;
 pub(crate) mod closed;
+pub(crate) mod end;
 pub(crate) mod filling;
 mod publish;
 mod takeover;
@@ -793,6 +794,12 @@ impl File {
     /// Where the last `SEEK_DATA` has found data that another read quorum may take for a hole.
     pub(crate) fn doubtful_data(&self) -> &Mutex<Option<u64>> {
         &self.shared.doubtful_data
+    }
+
+    /// Whether this client is known to have stored this byte since the last truncate.
+    pub fn has_written(&self, byte: u64) -> bool {
+        let generation = self.learnt().0;
+        self.shared.writer.runs.lock().overlaps(generation, byte..byte + 1)
     }
 
     /// What the versions of its records name as their writer.

@@ -19,6 +19,8 @@ pub(crate) struct WrittenRuns {
     /// Where the runs of the generation before it ended, and how far any record has reached.
     earlier_ends: Vec<u64>,
     furthest: u64,
+    /// Whether a run has ever been left out.
+    pub(crate) is_partial: bool,
 }
 
 impl WrittenRuns {
@@ -27,7 +29,8 @@ impl WrittenRuns {
         self.furthest = self.furthest.max(range.end);
         if generation > self.generation {
             let (earlier_ends, furthest) = (self.runs.iter().map(|run| run.end).collect(), self.furthest);
-            *self = Self { generation, runs: Vec::new(), other_bytes: self.bytes(), earlier_ends, furthest };
+            let (other_bytes, is_partial) = (self.bytes(), self.is_partial);
+            *self = Self { generation, runs: Vec::new(), other_bytes, earlier_ends, furthest, is_partial };
         }
         if generation < self.generation || range.is_empty() {
             self.other_bytes += range.end - range.start;
@@ -39,6 +42,7 @@ impl WrittenRuns {
         let joined = self.runs[touched.clone()].iter().fold(range, join);
         self.runs.splice(touched, [joined]);
         if self.runs.len() > RUNS_MAX {
+            self.is_partial = true;
             self.other_bytes += self.runs.pop().map_or(0, |last| last.end - last.start);
         }
     }

@@ -52,6 +52,7 @@ pub use error::{Error, Result};
 pub use exposure::Exposure;
 pub use file::claim::{Claim, Purpose, Right};
 pub use file::closed::Origins;
+pub use file::end::End;
 pub use file::filling::Filling;
 pub use file::thaw::AcceptTimes;
 pub use file::{File, Measure, Sequel, concat};

@@ -142,6 +142,7 @@ pub struct Watch {
     cache: Arc<dyn Cache>,
     /// How far the cache knows the file to reach.
     known_end: Mutex<Reach>,
+    hears_own_writes: bool,
 }
 
 /// One read under a watch.
@@ -175,6 +176,7 @@ impl Watcher {
             cache,
             kind,
             known_end: Mutex::default(),
+            hears_own_writes: false,
         }
     }
 
@@ -283,7 +285,15 @@ impl Watcher {
 
 impl Watch {
     pub(crate) fn for_read(&self, file: &File) -> Watching<'_> {
-        Watching { watch: self, own: file.own_writes() }
+        let own = file.own_writes();
+        let own = if self.hears_own_writes { OwnWrites { abandoned: u64::MAX, ..own } } else { own };
+        Watching { watch: self, own }
+    }
+
+    /// For a watch on the end that must also be told of this client's own writes.
+    pub(crate) fn on_any_growth_past(mut self, known: Reach) -> Self {
+        (self.known_end, self.hears_own_writes) = (known.into(), true);
+        self
     }
 
     /// Measures the file and gives `take` its size, and whether it has been truncated since the last size that was taken.

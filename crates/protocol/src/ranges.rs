@@ -36,6 +36,11 @@ impl<T: Ord + Copy> Ranges<T> {
         self.parts.is_empty()
     }
 
+    /// How many parts are left. Two that were added apart count twice, even if they touch.
+    pub fn len(&self) -> usize {
+        self.parts.len()
+    }
+
     /// Whether any of `range` is left.
     pub fn meets(&self, range: &Range<T>) -> bool {
         self.last_in(range).is_some()

@@ -60,6 +60,10 @@ rules! {
     ClaimOverData,
     /// A stream that ends drops the record that it was filling, and releases those bytes.
     ReleaseAcceptedWrites,
+    /// A holder answers a read from the bytes that it keeps, though its claim may have ended.
+    ReadKeptBytesWithoutClaim,
+    /// A holder goes on using its lease on the file's end after a recall.
+    KeepRecalledEnd,
     /// A flush takes a version above the writes that came after its claim.
     FlushOverLaterWrites,
     /// The service lets a file be renamed or linked without having its claims closed.

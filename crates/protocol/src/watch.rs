@@ -66,7 +66,8 @@ pub struct HolderId(pub u64);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Kind {
     /// Before the member stores it, so nobody can read the new bytes while the old ones are in use. Meanwhile the member
-    /// denies such watches on those bytes. This is for read-ahead, which a reader can do without.
+    /// denies such watches on those bytes. This is for read-ahead, and for a claim's holder that reads past its own writes. Both can
+    /// do without.
     RecalledFirst,
     /// After the member has stored it, and before its writer is answered. This is for mapped pages, which cannot be read
     /// with no watch. It is never denied, so a busy writer cannot starve a fault.

@@ -20,7 +20,8 @@ int sieves = 0;       // A rank reads each byte under a write lock before it wri
 int survivors = 0;    // A truncate may raise the token beside a rank that goes on running.
 int claimsOwnCall = 0;  // A call may claim its own bytes, which the claim then calls certain.
 int isStrict = 0;
-// With 1, a stream makes and releases many claims at once, and leaves no gap. Each claim names its anchor, which is how far the
+int anyOrder = 0;     // A rank writes its bytes in any order, and its streams may skip bytes.
+// With 1, a stream makes and releases many claims at once. Each claim names its anchor, which is how far the
 // stream had come. With 0 it makes and releases them one after the other, and may skip bytes.
 int hasAnchors = 1;
 int killedTakesOver = 1;  // With 0, the close of a killed program releases nothing. That narrows C2's exception further.
@@ -45,7 +46,8 @@ int holderEndsFarFirst = 1;    // Without anchors, so does a holder.
 int walksOverHoles = 1;        // With anchors, a successor looks on from a hole, at the start of each later chunk.
 int checksAnchor = 1;          // There it releases a claim only if the hole lies at or after that claim's anchor.
 int walksOverPeers = 1;        // A claim of its own run counts as a hole, since those bytes were vacant when it was granted.
-int leavesNoGap = 1;           // With anchors, a write is buffered only where its stream has got to.
+int leavesNoGap = 1;           // With anchors, and unless `anyOrder`, a write is buffered only where its stream has got to.
+int gapsOutlastWrites = 1;     // With `anyOrder`, a byte that a stream has skipped is released only once its writes are all stored.
 int claimsAdjoin = 1;          // Without anchors, a forecast begins directly after a byte that its stream has written or claimed.
 int lockedReadsZeros = 1;      // A successor reads lost bytes as zeros while it has a write lock on them.
 
@@ -54,7 +56,7 @@ enum Life : u8 { UNBORN, WRITING, SYNCING, TAKING_OVER, GONE };
 
 struct Rank {
   u8 life;
-  u8 unwritten;     // Bytes, which it writes in order.
+  u8 unwritten;     // Bytes, which it writes in order unless `anyOrder`.
   u8 written;       // Bytes.
   u8 toRelease;     // Bytes, which its sync has found lost.
   u8 overwroteLost; // Bytes. Kept only for AFTER_OVERWRITES.
@@ -76,6 +78,11 @@ using Model = Search<State>;
 int tokenOf(int rank) { return rank / 2; }
 bool isAlive(const State& s, int rank) { return s.rank[rank].life != UNBORN && s.rank[rank].life != GONE; }
 bool holds(const State& s, int rank, int b) { return has(s.claimed, b) && s.holder[b] == rank; }
+u8 heldBy(const State& s, int rank) {
+  u8 held = 0;
+  for (int b = 0; b < bytes; b++) if (holds(s, rank, b)) held |= bit(b);
+  return held;
+}
 bool isLost(const State& s, int b) { return has(s.claimed, b) && !isAlive(s, s.holder[b]); }
 bool isVacant(const State& s, int b) { return b < bytes && !has(s.stored | s.claimed, b); }
 int chunkEnd(int b) { return std::min(bytes, (b / chunk + 1) * chunk); }
@@ -139,9 +146,7 @@ const char* broken(const State& s) {
   return nullptr;
 }
 
-void writeSteps(Model& model, const State& now, int rank) {
-  int b = nextByte(now, rank);
-  if (b < 0) return;
+void writeSteps(Model& model, const State& now, int rank, int b) {
   if (sieves && isLost(now, b) && tokenOf(rank) > tokenOf(now.holder[b]) && !lockedReadsZeros)
     model.step(0, "rank %d reads byte %d", rank, b, [](State& s) { s.isStuck = 1; });
   auto noteWrite = [&](State& s) { s.rank[rank].unwritten &= ~bit(b), s.rank[rank].written |= bit(b), s.returned |= bit(b); };
@@ -149,7 +154,7 @@ void writeSteps(Model& model, const State& now, int rank) {
     if (takeover == AFTER_OVERWRITES && isLost(s, b)) s.rank[rank].overwroteLost |= bit(b);
     noteWrite(s), store(s, b);
   });
-  bool hasGap = hasAnchors && leavesNoGap && span(now.anchor[b], b) & ~now.rank[rank].written;
+  bool hasGap = hasAnchors && leavesNoGap && span(now.anchor[b], b) & ~now.rank[rank].written & ~(anyOrder ? heldBy(now, rank) : 0);
   if (holds(now, rank, b) && !hasGap) model.step(0, "rank %d buffers byte %d", rank, b, [&](State& s) { noteWrite(s), s.dirty |= bit(b); });
   if (claimsOwnCall && isVacant(now, b)) model.step(0, "rank %d claims from byte %d, which its call writes", rank, b, [&](State& s) {
     claimFrom(s, rank, b, b), s.certain |= bit(b);
@@ -170,6 +175,8 @@ void holderSteps(Model& model, const State& now, int rank) {
   for (int b = 0; b < bytes; b++) {
     if (holds(now, rank, b) && has(now.dirty, b)) model.step(0, "rank %d flushes byte %d", rank, b, [&](State& s) { store(s, b); });
     bool mustWait = isUnwritten(b + 1) && (hasAnchors ? b + 1 < chunkEnd(b) : holderEndsFarFirst);
+    bool isBeforeWrite = now.dirty & heldBy(now, rank) & span(b, bytes);
+    if (anyOrder && gapsOutlastWrites && isBeforeWrite) continue;
     if (isUnwritten(b) && !mustWait)
       model.step(0, "rank %d releases byte %d", rank, b, [&](State& s) { closeClaim(s, b); });
   }
@@ -197,7 +204,9 @@ void syncSteps(Model& model, const State& now, int rank) {
 void rankSteps(Model& model, const State& now, int rank) {
   holderSteps(model, now, rank);
   if (now.rank[rank].life == WRITING) {
-    writeSteps(model, now, rank), forecastSteps(model, now, rank);
+    for (int b = 0; b < bytes; b++)
+      if (anyOrder ? has(now.rank[rank].unwritten, b) : b == nextByte(now, rank)) writeSteps(model, now, rank, b);
+    forecastSteps(model, now, rank);
     model.step(0, "rank %d ends or is killed", rank, [&](State& s) { s.rank[rank].life = SYNCING; });
   } else {
     syncSteps(model, now, rank);
@@ -232,7 +241,7 @@ int main(int argc, char** argv) {
       SETTING(isStrict), SETTING(takeover), SETTING(needsHigherToken), SETTING(usesTokenAtOpen), SETTING(sparesAttended),
       SETTING(sparesCertain), SETTING(successorEndsFarFirst), SETTING(holderEndsFarFirst), SETTING(claimsAdjoin),
       SETTING(lockedReadsZeros), SETTING(killedTakesOver), SETTING(claimsOwnCall), SETTING(hasAnchors), SETTING(walksOverHoles),
-      SETTING(checksAnchor), SETTING(walksOverPeers), SETTING(leavesNoGap)});
+      SETTING(checksAnchor), SETTING(walksOverPeers), SETTING(leavesNoGap), SETTING(anyOrder), SETTING(gapsOutlastWrites)});
   if (bytes > BYTES_MAX || runs > RUNS_MAX) return puts("a bound is too high"), 2;
 
   Model model;

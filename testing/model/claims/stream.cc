@@ -21,6 +21,8 @@ int bytes = 3;
 int writes0 = 2, writes1 = 1;  // How many one-byte writes each node makes.
 int claims0 = 1, claims1 = 0;  // How many claims it makes.
 int deaths = 0, lapses = 0, freezes = 0, fences = 0;
+int boundedClaims = 0;  // Node 0 claims only the first byte, and node 1 only later ones, as if they were in other chunks.
+int keeps = 0;  // Node 0 answers its own reads under its first claim, and leases the file's end for those past its writes.
 int truncates = 0, compactions = 0, caches = 0, stats = 0;
 
 // Rules. Each is in force unless it is set to 0.
@@ -51,6 +53,10 @@ int outwaitsSession = 1;      // A rival needs no answer once the holder's sessi
 int checksAfterFreeze = 2;    // After a freeze, a sync fails if a flush met a higher version (1), or that or a bar (2).
 int answersHighWater = 1;     // Asked how far it has written, a holder counts flushed bytes too.
 int watchedStatRecalls = 1;   // A size that will be cached closes the claims past the end, and does not just ask.
+int keptReadsNeedSession = 1; // A holder reads from memory only while its session stands, by its clock.
+int keptReadsConfirm = 1;     // One that can be frozen asks the servers whether its claim is still on top.
+int endIsRecalled = 1;        // A holder's lease on the end is recalled by whatever else passes that end, its own writes included.
+int endMeetsClaims = 1;       // It takes no lease beside another's claim past the end.
 
 constexpr int BYTES_MAX = 3, CLAIMS = 3;
 
@@ -91,6 +97,7 @@ struct State {
   u8 cutPhase, cutFrom, isTruncaterDead, cutBefore[BYTES_MAX];
   u8 compactionPhase, copy[BYTES_MAX], copyEnd;
   u8 cached, cachedValue[BYTES_MAX], isEndCached, cachedEnd;
+  u8 isEndLeased, leasedEnd;
   u8 statPhase, statSize, statAtLeast, statClaims;
   u8 deaths;
   // The judge's books, for each byte. These are sets of changes.
@@ -149,6 +156,10 @@ void recallCaches(State& s, u8 range) {
   if (endOf(range) > s.cachedEnd) s.isEndCached = 0;
 }
 
+void recallLeasedEnd(State& s, u8 range) {
+  if (endIsRecalled && endOf(range) > s.leasedEnd) s.isEndLeased = s.leasedEnd = 0;
+}
+
 void store(State& s, int b, u8 value, u8 version) {
   if (version >= s.data[b].version) {
     s.hasLandedLate |= has(s.stale[b], value) && !has(s.stale[b], s.data[b].value);
@@ -174,7 +185,20 @@ int leastSize(const State& s) {
   return least;
 }
 
+// What node 0 would answer from memory must be what a read at the servers would give after a recall.
+const char* brokenKeptRead(const State& s) {
+  const Claim& claim = s.claim[0];
+  if (!keeps || !claim.isHeld || isGone(s.node[0]) || (claim.knowsLapse && keptReadsNeedSession)) return nullptr;
+  u8 answered = claim.writable & (freezes && keptReadsConfirm ? openBytes(s, claim) : 0xff);
+  if (answered & ~openBytes(s, claim)) return "C2 a holder reads its own memory beneath a later change";
+  int frontier = endOf(claim.accepted);
+  if (!s.isEndLeased || !frontier || !has(answered, frontier - 1)) return nullptr;
+  int size = std::max<int>({s.size, frontier, endOf(s.claim[2].accepted & openBytes(s, s.claim[2]))});
+  return size == std::max<int>(s.leasedEnd, frontier) ? nullptr : "C2 a holder reads the wrong end of the file";
+}
+
 const char* broken(const State& s) {
+  if (const char* complaint = brokenKeptRead(s)) return complaint;
   if (s.hasLandedLate) return "C3 a flush or a dead caller's change landed over a later change";
   for (const Claim& claim : s.claim)
     if (claim.accepted & openBytes(s, claim) & ~(claim.dirty | claim.flushing)) return "C3 a live holder has dropped a write";
@@ -237,6 +261,7 @@ void deliverySteps(Model& model, const State& now, int c) {
   if (!claim.isStored && isInTime && isVacantFor(now, claim)) model.step(ENVIRONMENT, "claim %d is granted", c, [&](State& s) {
     s.claim[c].isStored = 1, s.claim[c].watched = claim.writable;
     if (claimRecallsWatches) recallCaches(s, claim.range);
+    recallLeasedEnd(s, claim.range);
   });
   bool isRefused = (!flushPassesBar && isBarred(now)) || (!flushPassesFloor && claim.version < now.floor);
   if (claim.flushing && !isRefused)
@@ -326,7 +351,7 @@ void writeSteps(Model& model, const State& now, int n) {
     if (node.isCallerDead) endWrite(s.node[n]); else s.node[n].phase = STAGING;
   });
   else model.step(n, "node %d's record lands", n, [&](State& s) {
-    store(s, b, writeId(s, n), node.version);
+    store(s, b, writeId(s, n), node.version), recallLeasedEnd(s, bit(b));
     noteReturn(s, b, writeId(s, n), node.before);
     if (node.version > s.cutVersion || b < s.cutFrom) s.synced |= bit(b);
     endWrite(s.node[n]);
@@ -359,7 +384,7 @@ void callSteps(Model& model, const State& now, int n) {
   for (int from = 0; from < bytes && node.claims < (n ? claims1 : claims0); from++)
     model.step(ENVIRONMENT, "node %d asks for a claim from byte %d on", n, from, [&](State& s) {
       Claim& claim = s.claim[2 * n + s.node[n].claims++];
-      claim.range = claim.writable = span(from, bytes), claim.version = ++s.lastVersion;
+      claim.range = claim.writable = !boundedClaims ? span(from, bytes) : n ? span(1, bytes) : bit(0), claim.version = ++s.lastVersion;
     });
   if (node.claims && areClaimsFinished(now, n) && !node.mustFailSync && !node.isFenced)
     model.step(ENVIRONMENT, "node %d closes the file", n, [&](State& s) { close(s, n); });
@@ -378,6 +403,7 @@ void nodeFaultSteps(Model& model, const State& now, int n) {
 
 void landCut(State& s) {
   s.cutPhase = CUT_OVER, s.cutVersion = ++s.lastVersion, s.size = s.cutFrom, s.isEndCached = 0;
+  recallLeasedEnd(s, 0xff);
   for (int b = s.cutFrom; b < bytes; b++) {
     s.hasLandedLate |= has(s.stale[b], CUT_HOLE);
     s.data[b] = {CUT_HOLE, s.cutVersion};
@@ -435,6 +461,15 @@ void cacheSteps(Model& model, const State& now) {
   });
 }
 
+// The survey recalls no claim. A flush does not recall the lease, because its claim has.
+void leaseEndSteps(Model& model, const State& now) {
+  bool isBesideRival = endOf(openBytes(now, now.claim[2])) > std::max<int>(now.size, endOf(now.claim[0].accepted));
+  if (now.isEndLeased || !now.claim[0].accepted || (isBesideRival && endMeetsClaims)) return;
+  model.step(ENVIRONMENT, "node 0 leases the end", [](State& s) {
+    s.isEndLeased = 1, s.leasedEnd = std::max<int>(s.size, endOf(s.claim[0].accepted));
+  });
+}
+
 // A stat that leaves the streams running: it measures, and then asks the holders of the claims past the end.
 void statSteps(Model& model, const State& now) {
   if (now.statPhase == NO_STAT) model.step(ENVIRONMENT, "stat measures the file", [](State& s) {
@@ -464,6 +499,7 @@ void steps(Model& model, const State& now) {
   if (truncates) truncateSteps(model, now);
   if (compactions) compactionSteps(model, now);
   if (caches) cacheSteps(model, now);
+  if (keeps) leaseEndSteps(model, now);
   if (stats) statSteps(model, now);
 }
 
@@ -497,7 +533,8 @@ int main(int argc, char** argv) {
       SETTING(sizesMeetClaims), SETTING(renamesMeetClaims), SETTING(claimRecallsWatches), SETTING(compactionYields),
       SETTING(recallsAtStage), SETTING(recallsAtBar), SETTING(recallsOwn), SETTING(recallsOverlapOnly), SETTING(rivalSparesRest),
       SETTING(answersAtOnce), SETTING(outwaitsSession), SETTING(checksAfterFreeze), SETTING(answersHighWater),
-      SETTING(watchedStatRecalls)});
+      SETTING(watchedStatRecalls), SETTING(keeps), SETTING(keptReadsNeedSession), SETTING(keptReadsConfirm), SETTING(endIsRecalled),
+      SETTING(endMeetsClaims), SETTING(boundedClaims)});
   if (bytes > BYTES_MAX || writes0 > 3 || writes1 > 3 || claims0 > 2 || claims1 > 1) return puts("a bound is too high"), 2;
 
   Model model;

@@ -319,6 +319,18 @@ impl Claim {
         self.header.in_file()
     }
 
+    pub(super) fn version(&self) -> Version {
+        self.header.version
+    }
+
+    /// Asks the servers whether it is still open on all these bytes, with no write or cut above it. That needs no clock.
+    pub async fn is_on_top(&self, range: Range<u64>) -> Result<bool> {
+        let claimed = self.file.look_for_claims(range.clone()).await?.claimed;
+        let own = claimed.iter().filter(|source| source.header.version == self.header.version);
+        Ok(own.flat_map(|source| &source.spans).map(|span| span.len() as u64).sum::<u64>()
+            == range.end - range.start)
+    }
+
     /// Makes one attempt to store the claim's record, and tells whether that is complete. If not, it may still land.
     pub fn store(self: &Arc<Self>) -> impl Future<Output = bool> + Send + use<> {
         self.open.store(self.header.range().len() as u64, SeqCst);
@@ -371,7 +383,7 @@ impl Claim {
     /// Call it before a write returns, with the file offset at which its bytes under this claim end.
     pub fn note_accepted(&self, end: u64) {
         if !sabotaged(Sabotage::HideAcceptedWrites) {
-            self.grant.accepted_until.store(end, SeqCst);
+            self.grant.accepted_until.fetch_max(end, SeqCst);
         }
     }
 
@@ -394,8 +406,9 @@ impl Claim {
         if highest.claim() > self.header.version && !self.file.servers().options().trusts_clocks {
             let sessions = self.grant.sessions.lock().clone();
             let quorum = read_quorum(self.roster.group.code.core());
-            if let Some(doubted) = accepted.first_unconfirmed(&sessions, quorum).await {
-                self.file.check_not_overtaken(&self.header, doubted..range.end).await?;
+            let doubted = accepted.first_unconfirmed(&sessions, quorum).await;
+            if let Some(doubted) = doubted.filter(|&doubted| doubted < range.end) {
+                self.file.check_not_overtaken(&self.header, doubted.max(range.start)..range.end).await?;
             }
         }
         self.close(range);
@@ -404,7 +417,12 @@ impl Claim {
 
     /// Gives back its bytes from this file offset on, none of which may have been accepted.
     pub async fn release_from(&self, offset: u64) -> Result<()> {
-        let (range, chunk) = (offset.max(self.range().start)..self.range().end, self.header.chunk());
+        self.release(offset.max(self.range().start)..self.range().end).await
+    }
+
+    /// The same for any of its bytes.
+    pub async fn release(&self, range: Range<u64>) -> Result<()> {
+        let chunk = self.header.chunk();
         if range.is_empty() {
             return Ok(());
         }

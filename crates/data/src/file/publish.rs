@@ -24,7 +24,7 @@ impl File {
         stream::iter(reads).buffer_unordered(PIPELINE / 2).try_collect().await
     }
 
-    async fn open_claims(&self) -> Result<Vec<(GroupId, Header)>> {
+    pub(super) async fn open_claims(&self) -> Result<Vec<(GroupId, Header)>> {
         let met = ClaimsMet::anywhere();
         let asking = READER.scope(self.user, self.ask_within_width(Route::Direct, None, None, &met));
         self.servers().in_time(Box::pin(asking)).await?;

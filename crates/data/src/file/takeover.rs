@@ -1,7 +1,8 @@
 //! Lets a job that is run again over the same file, with no truncate, end with a sound one.
 //!
 //! A dead holder's claims run on past what it wrote: into holes, and past the end of the file. The rerun writes the same bytes
-//! as its predecessor, and so never covers those. But a stream leaves no gap, so each such extent directly follows bytes that
+//! as its predecessor, and so never covers those. But a stream's claims follow one another from a byte that it wrote,
+//! so each such extent directly follows bytes that
 //! the rerun writes. The rerun therefore releases the lost bytes that follow each of its own runs.
 //!
 //! This gives something up. If the rerun stops short of where the dead holder had got, the rest of that stream's lost bytes
@@ -22,6 +23,9 @@ use crate::read::{self, Coverage, ReadOptions};
 use crate::round::Attempts;
 use crate::{Error, Result};
 use link::peer::READER;
+
+/// After how many of its runs a rerun looks at a time.
+const ENDS_AT_ONCE: usize = 128;
 
 /// Open bytes of an earlier writer's claim, counted from the start of its chunk.
 struct Leftover {
@@ -47,8 +51,38 @@ impl File {
         if opened_with == FencingToken::default() || sabotaged(Sabotage::LeaveLostStreams) {
             return Ok(());
         }
-        let ends = self.versions().runs.lock().ends();
-        try_join_all(ends.into_iter().map(|end| self.end_lost_stream(end, opened_with))).await.map(drop)
+        let (mut ends, is_partial) = {
+            let runs = self.versions().runs.lock();
+            (runs.ends(), runs.is_partial)
+        };
+        if is_partial {
+            ends.extend(self.ends_before_lost_bytes(opened_with).await?);
+        }
+        let streams = Vec::from_iter(ends.into_iter().map(|end| self.end_lost_stream(end, opened_with)));
+        stream::iter(streams).buffer_unordered(ENDS_AT_ONCE).try_collect().await
+    }
+
+    /// Where this client's records are followed by an earlier claim's open bytes. It is for a client that has written more runs than
+    /// it remembers, as one does that repeats a stream with many gaps.
+    async fn ends_before_lost_bytes(&self, opened_with: FencingToken) -> Result<Vec<u64>> {
+        let mut starts = Vec::new();
+        for (_, claim) in self.open_claims().await?.iter().filter(|(_, it)| is_earlier(it, opened_with)) {
+            // One look may stop before the end of its range.
+            let mut rest = claim.in_file();
+            while !rest.is_empty() {
+                let claimed = self.look_for_claims(rest.clone()).await?.claimed;
+                let spans = claimed.iter().flat_map(|source| &source.spans);
+                starts.extend(spans.clone().map(|span| claim.chunk() + u64::from(span.start)));
+                rest.start = spans.map(|span| claim.chunk() + u64::from(span.end)).max().unwrap_or(rest.end);
+            }
+        }
+        let if_after_own_byte = |start: u64| async move {
+            let origins = self.look_at(start - 1..start, true).await?.origins;
+            Ok::<_, Error>(origins.iter().any(|(_, it)| it.writer == self.writer()).then_some(start))
+        };
+        let looks = Vec::from_iter(starts.into_iter().filter(|&start| start > 0).map(if_after_own_byte));
+        let ends: Vec<_> = stream::iter(looks).buffer_unordered(ENDS_AT_ONCE).try_collect().await?;
+        Ok(ends.into_iter().flatten().collect())
     }
 
     async fn end_lost_stream(&self, run_end: u64, opened_with: FencingToken) -> Result<()> {
@@ -183,9 +217,13 @@ impl File {
         Ok(leftovers)
     }
 
-    async fn look_for_claims(&self, range: Range<u64>) -> Result<Coverage> {
+    pub(super) async fn look_for_claims(&self, range: Range<u64>) -> Result<Coverage> {
+        self.look_at(range, false).await
+    }
+
+    async fn look_at(&self, range: Range<u64>, lists_origins: bool) -> Result<Coverage> {
         let piece = self.layout().pieces(range).next().expect("the range has bytes");
-        let options = ReadOptions { stops_at_claims: true, ..ReadOptions::default() };
+        let options = ReadOptions { stops_at_claims: true, lists_origins, ..ReadOptions::default() };
         let mut bytes = vec![0; piece.range.len()];
         READER.scope(self.user, read::read(self.servers(), self.id(), &piece, options, &mut bytes)).await
     }

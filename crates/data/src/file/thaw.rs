@@ -20,15 +20,16 @@ use crate::{Error, Result};
 /// Writes that are this close in time are remembered together. It is also how often a flush looks for a renewal.
 const RESOLUTION: Duration = Duration::from_millis(50);
 
-/// When the bytes of one flush were accepted, in batches: each has its first file offset, and the uptime at its first write.
-#[derive(Default)]
+/// When the bytes of one flush were accepted, in batches: each has its lowest file offset, and the uptime at its first write.
+#[derive(Clone, Default)]
 pub struct AcceptTimes(Vec<(u64, Duration)>);
 
 impl AcceptTimes {
-    /// Takes note of a write that begins at `offset`, where the last one ended.
+    /// Takes note of a write that begins at `offset`.
     pub fn note(&mut self, offset: u64, uptime: Duration) {
-        if self.0.last().is_none_or(|&(_, began)| uptime >= began + RESOLUTION) {
-            self.0.push((offset, uptime));
+        match self.0.last_mut().filter(|(_, began)| uptime < *began + RESOLUTION) {
+            Some((lowest, _)) => *lowest = offset.min(*lowest),
+            None => self.0.push((offset, uptime)),
         }
     }
 
@@ -39,16 +40,16 @@ impl AcceptTimes {
         }
     }
 
-    /// Waits for renewals that confirm every write. If too many sessions end first, returns the first offset that is left in doubt.
+    /// Waits for renewals that confirm every write. If too many sessions end first, returns the lowest offset that is left in doubt.
     pub(super) async fn first_unconfirmed(&self, sessions: &[SessionTerm], quorum: usize) -> Option<u64> {
         loop {
             let renewals = Vec::from_iter(sessions.iter().map(SessionTerm::renewed));
             let count = |began: Duration, or_may_yet: bool| {
                 renewals.iter().filter(|it| it.at >= began + RESOLUTION || or_may_yet && !it.is_over).count()
             };
-            let &(offset, began) = self.0.iter().find(|&&(_, began)| count(began, false) < quorum)?;
-            if count(began, true) < quorum {
-                return Some(offset);
+            let first = self.0.iter().position(|&(_, began)| count(began, false) < quorum)?;
+            if count(self.0[first].1, true) < quorum {
+                return self.0[first..].iter().map(|&(offset, _)| offset).min();
             }
             self.ask_to_confirm(sessions);
             sleep(RESOLUTION).await;

@@ -81,7 +81,8 @@ impl Volume {
         }
         let handle = &write.file.handle;
         let (drops_privileges, may_buffer) = (self.drops_privileges(write), write.may_buffer());
-        let awaits_stream = write.may_stream() && handle.has_stream_at(write.offset);
+        let awaits_stream = write.may_stream()
+            && (handle.has_stream_at(write.offset) || handle.has_seam_in(write.offset, bytes.len()));
         if write.placement == Placement::AtOffset
             && !awaits_stream
             && !drops_privileges

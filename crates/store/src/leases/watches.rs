@@ -185,6 +185,10 @@ impl Watches {
 
     /// Call it in the step that reads the file's extent.
     pub(crate) fn watch_end(&mut self, (wanted, known): (Wanted, Reach), at: At, file: FileId) -> Answer<()> {
+        let mut changing = self.changing.range((file, 0)..=(file, u64::MAX));
+        if wanted.kind == Kind::RecalledFirst && changing.any(|(_, changed)| changed.end > known.end) {
+            return Err(Refusal::NoLease);
+        }
         let end = &mut self.watch(wanted, at, file)?.end;
         *end = Some(known).max(*end);
         Ok(())
@@ -238,12 +242,15 @@ impl Watches {
         {
             return self.take_from_holders(file, 0..u64::MAX, Cause::Truncation);
         }
-        let file = (file, Kind::ToldAfterwards);
         match event {
             FileEvent::Truncation(cut) => {
-                self.tell(file, (cut.from..u64::MAX, Cause::Truncation), None, |end| Reach::from(cut) > end)
+                let change = (cut.from..u64::MAX, Cause::Truncation);
+                self.tell((file, Kind::ToldAfterwards), change, None, |end| Reach::from(cut) > end)
             }
-            FileEvent::Widened(_) => self.tell(file, (0..0, Cause::Growth), None, |_| true),
+            FileEvent::Widened(_) => {
+                let tell = |kind| self.tell((file, kind), (0..0, Cause::Growth), None, |_| true).0;
+                Told([Kind::ToldAfterwards, Kind::RecalledFirst].into_iter().flat_map(tell).collect())
+            }
             _ => Told::default(),
         }
     }
@@ -474,7 +481,8 @@ impl Server {
         let key = (file, watches.changes);
         watches.changing.insert(key, change.0.clone());
         let expiry = watches.watches.range(keys_of(file)).map(|(_, watch)| watch.bytes_expire).max();
-        let told = watches.tell((file, Kind::RecalledFirst), change, written, |_| false);
+        let reach = change.0.end;
+        let told = watches.tell((file, Kind::RecalledFirst), change, written, |known| reach > known.end);
         Recall {
             watches: self.watches.clone(),
             key,

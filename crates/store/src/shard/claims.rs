@@ -20,6 +20,12 @@ impl Shard<'_, '_> {
             }
             end = overlap(&row?.1.header.range(), &range).map_or(end, |shared| end.min(shared.start));
         }
+        // A holder reads what it has claimed and not written as zeros, which these bytes must never give.
+        if self.object(claim.file)?.has_unwritten {
+            for fact in self.unwritten(claim.file, claim.chunk(), &range)? {
+                end = end.min(range.start.max(fact.start.saturating_sub(claim.chunk()) as u32));
+            }
+        }
         Ok(end)
     }
 

@@ -1,5 +1,7 @@
 //! Staged troubles for writes that are buffered under claims. Each catches the sabotage of one rule.
 
+use std::pin::pin;
+
 use client::namespace::{Credentials, LEASE_TIME, ROOT, RaiseBar, RenameMode};
 use client::{Client, Error, Handle, Options};
 use futures::FutureExt;
@@ -15,6 +17,7 @@ use crate::{Failure, Plan, Report, simulate};
 /// The first write is synchronous. The second, up to [`FRONTIER`], is only in the holder's memory.
 const STORED: u64 = 64 << 10;
 const FRONTIER: u64 = STORED + 100;
+const KEPT: u64 = FRONTIER + 2 * STORED;
 
 /// Later seeds run a drawn workload, which shows how often its judge notices the broken rule.
 const STAGED_SEEDS: u64 = 3;
@@ -32,7 +35,7 @@ pub(crate) fn spring(rule: Sabotage, seed: u64) -> Option<Report> {
             match seed {
                 STAGED_SEEDS.. => simulate(seed, Tracing::Off, |dice| Plan::draw(dice).written_behind()),
                 _ => stage(seed, Tracing::Off, plan, async |cluster: &_, _: &_| {
-                    let mut scene = Scene::set(cluster).await;
+                    let mut scene = Scene::set(cluster, rule == Sabotage::KeepRecalledEnd).await;
                     let verdict = $trouble(&mut scene).await;
                     scene.clear().await;
                     verdict
@@ -48,6 +51,8 @@ pub(crate) fn spring(rule: Sabotage, seed: u64) -> Option<Report> {
         Sabotage::SizeWithoutClaims | Sabotage::HideAcceptedWrites => at!(rival_measures),
         Sabotage::ClaimOverData => at!(holder_dies_while_it_overwrites),
         Sabotage::ReleaseAcceptedWrites => at!(holders_program_is_killed),
+        Sabotage::ReadKeptBytesWithoutClaim => at!(holder_reads_what_a_rival_has_overwritten),
+        Sabotage::KeepRecalledEnd => at!(holder_reads_past_its_end_after_a_rivals_write),
         Sabotage::FlushOverLaterWrites => at!(rival_overwrites_a_buffered_write),
         Sabotage::RenameOverClaims => at!(rival_renames_a_dead_holders_file),
         Sabotage::LeaveLostStreams => at!(job_is_rerun),
@@ -69,11 +74,11 @@ struct Scene {
 }
 
 impl Scene {
-    async fn set(cluster: &Cluster) -> Self {
+    async fn set(cluster: &Cluster, trusts_clocks: bool) -> Self {
         let connect = async |name| {
             let (host, key) = (cluster.world.node(name).boot_for_scenario(), cluster.key.clone());
             let meta = [format!("{}:1", cluster.with_role(Role::Meta)[0].node.name())];
-            let options = Options { write_behind: Some(64 << 20), ..Options::default() };
+            let options = Options { write_behind: Some(64 << 20), trusts_clocks, ..Options::default() };
             let client = Client::connect(&host, &meta, key, options).await.expect("all is well");
             (client.create_path("stream", Default::default()).await.expect("all is well"), client)
         };
@@ -102,6 +107,19 @@ impl Scene {
         for client in clients {
             client.shutdown().await;
         }
+    }
+
+    /// Has the holder begin a stream that keeps its bytes, the last four of them at [`KEPT`].
+    async fn keep(&self) -> &Handle {
+        let holder = &self.holder;
+        holder.write(FRONTIER - 1, &[2]).await.expect("all is well");
+        holder.read(STORED, 100).await.expect("all is well");
+        for offset in (FRONTIER..).step_by(STORED as usize / 4).take(8) {
+            holder.write(offset, &[2; STORED as usize / 4]).await.expect("all is well");
+        }
+        assert!(holder.stream(KEPT, b"kept").await.expect("all is well"), "the write is buffered");
+        assert_eq!(holder.try_stream(KEPT, b"kept").ok(), Some(true), "its bytes are kept");
+        holder
     }
 
     /// The holder's write at the frontier began after all that the rival has done, so it must stand.
@@ -143,6 +161,26 @@ async fn rival_reads(scene: &Scene) -> Result<(), Failure> {
     scene.rival.write(1 << 20, b"end").await.expect("all is well");
     let found = scene.rival.read(STORED, 100).await.expect("all is well");
     demand(*found == [2; 100], "a buffered write read as zeros")
+}
+
+async fn holder_reads_what_a_rival_has_overwritten(scene: &Scene) -> Result<(), Failure> {
+    scene.keep().await;
+    scene.machine.pause();
+    scene.rival.write(KEPT, b"last").await.expect("all is well");
+    // The read begins before the holder's other tasks have run again.
+    let mut read = pin!(scene.holder.read(KEPT, 4).fuse());
+    let early = read.as_mut().now_or_never();
+    scene.machine.resume();
+    let found = if let Some(found) = early { found } else { read.await };
+    demand(found.expect("all is well") == "last", "a holder read its own bytes over a later write")
+}
+
+async fn holder_reads_past_its_end_after_a_rivals_write(scene: &Scene) -> Result<(), Failure> {
+    let holder = scene.keep().await;
+    assert!(holder.read(KEPT + 4, 4).await.expect("all is well").is_empty());
+    scene.rival.write(64 << 20, b"end").await.expect("all is well");
+    let found = holder.read(KEPT + 4, 4).await.expect("all is well");
+    demand(*found == [0; 4], "a holder took its own last write for the end of a longer file")
 }
 
 async fn rival_measures(scene: &Scene) -> Result<(), Failure> {

@@ -4,7 +4,7 @@
 //! time. The judge learns from the client only whether a write was buffered. It knows nothing of the claims themselves, and
 //! assumes that a run of writes may have claimed every vacant byte after its start.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use checker::{Call, Event, Leeway, Outcome, Reservation};
@@ -21,11 +21,13 @@ use crate::excuses::{Target, effective_since, opens_of};
 /// What the history does not say about streams. Writes go by their stamps.
 #[derive(Default)]
 pub(super) struct Streams {
-    /// The writes that began where an earlier one through the same descriptor had ended. Any other claims
-    /// its own bytes at most.
-    sequels: BTreeSet<u64>,
+    /// The writes that began where an earlier one through the same descriptor had ended, or may have skipped bytes from
+    /// there, each with that offset. Any other claims its own bytes at most.
+    sequels: BTreeMap<u64, u64>,
     /// The writes that returned from memory.
     buffered: BTreeSet<u64>,
+    /// The descriptors that have written before the end of an earlier write of theirs.
+    gone_back: BTreeSet<u64>,
     /// Where each descriptor's writes have ended.
     ends: BTreeSet<(u64, u64)>,
     /// The descriptors that only read. Their syncs vouch for every node's writes.
@@ -36,6 +38,7 @@ impl Worker {
     /// Does a deed, and perhaps syncs or closes the file.
     pub(super) async fn perform_behind(&mut self, deed: Deed, dice: &Dice) -> Option<()> {
         match deed {
+            Deed::Write if dice.chance(0.25) => self.write_and_revisit(dice).await?,
             Deed::Write if dice.chance(0.8) => self.write_run(dice).await?,
             Deed::Stat if dice.chance(0.3) => self.sync_as_reader().await?,
             // Otherwise a file is soon full, and has no vacant byte to claim.
@@ -70,6 +73,27 @@ impl Worker {
         Some(())
     }
 
+    /// Writes at the file's end as a library with a block cache does. It also reads and writes a little before and beyond that.
+    async fn write_and_revisit(&self, dice: &Dice) -> Option<()> {
+        let (span, chunk) = (self.workload.0.plan.span, u64::from(self.workload.0.plan.chunk));
+        let (mut end, step) = (self.stat().await?, dice.spread(chunk.div_ceil(32)..=chunk.div_ceil(2)));
+        for _ in 0..dice.range(4..=20) {
+            let offset =
+                if dice.chance(0.5) { end } else { (end + step).saturating_sub(dice.range(0..=3 * step)) };
+            let Some(len) = span.checked_sub(offset).filter(|&room| room > 0).map(|room| room.min(step))
+            else {
+                break;
+            };
+            if dice.chance(0.3) {
+                self.read(offset, len).await?;
+            } else {
+                self.write(offset, len).await?;
+                end = end.max(offset + len);
+            }
+        }
+        Some(())
+    }
+
     /// As `sync FILE` does.
     async fn sync_as_reader(&self) -> Option<()> {
         let mut reader = self.second_descriptor().await?;
@@ -93,7 +117,17 @@ impl Worker {
         let ledger = &self.workload.0.ledger;
         {
             let streams = &mut ledger.lock().streams;
-            streams.sequels.extend(streams.ends.contains(&(self.descriptor, offset)).then_some(stamp));
+            let beyond = (self.descriptor, offset + 1)..=(self.descriptor, u64::MAX);
+            streams.gone_back.extend(streams.ends.range(beyond).next().map(|_| self.descriptor));
+            // Only a descriptor that has gone back may go on from an end within the write, or up to a chunk before it.
+            let (first, last) = match streams.gone_back.contains(&self.descriptor) {
+                true => {
+                    (offset.saturating_sub(self.workload.0.plan.chunk.into()), offset + bytes.len() as u64)
+                }
+                false => (offset, offset),
+            };
+            let earlier = streams.ends.range((self.descriptor, first)..=(self.descriptor, last)).next();
+            streams.sequels.extend(earlier.map(|&(_, end)| (stamp, end.min(offset))));
             streams.ends.insert((self.descriptor, offset + bytes.len() as u64));
         }
         if !handle.stream(offset, bytes).await? {
@@ -183,6 +217,8 @@ struct Claimer<'a> {
     offset: u64,
     end: u64,
     is_buffered: bool,
+    /// Where its claims begin at the earliest. That is its own start, unless it may have skipped bytes.
+    claimed_from: u64,
     /// Where its claims end at the latest. That is its own end, unless it goes on with a run.
     claimed_until: u64,
 }
@@ -228,7 +264,7 @@ impl<'a> Judge<'a> {
         let may_hold_it = |claimer: Claimer| {
             let until = self.own_sync(&claimer).map_or(u64::MAX, |sync| sync.end);
             (claimer.file, until >= began, is_cut_off(&claimer)) == (file, true, false)
-                && (claimer.offset..claimer.claimed_until).contains(&byte)
+                && (claimer.claimed_from..claimer.claimed_until).contains(&byte)
                 && self.is_harmed(&claimer, until)
         };
         self.events().filter_map(|it| self.claimer(it)).any(may_hold_it) && !self.is_stored(file, byte, began)
@@ -364,8 +400,9 @@ impl<'a> Judge<'a> {
         let Streams { sequels, buffered, .. } = &self.ledger.streams;
         let (is_buffered, end) = (buffered.contains(&stamp.0), offset + len);
         let chunks = (CHUNKS_AHEAD_MAX as u64 + 1) * u64::from(self.workload.0.plan.chunk);
-        let claimed_until = if sequels.contains(&stamp.0) { end + chunks } else { end };
-        Some(Claimer { event, file, offset, end, is_buffered, claimed_until })
+        let claimed_until = if sequels.contains_key(&stamp.0) { end + chunks } else { end };
+        let claimed_from = sequels.get(&stamp.0).copied().unwrap_or(offset);
+        Some(Claimer { event, file, offset, end, is_buffered, claimed_from, claimed_until })
     }
 
     fn events(&self) -> std::slice::Iter<'a, Event> {

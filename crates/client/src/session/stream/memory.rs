@@ -6,11 +6,21 @@ use crate::PerUser;
 pub(in crate::session) struct Memory {
     users: PerUser,
     each: usize,
+    /// Bytes that are [kept](super::kept) count against this too, so that they leave room for the records in flight.
+    kept: host::Budget,
 }
 
 impl Memory {
     pub fn new(total: usize) -> Self {
-        Self { users: PerUser::sharing(host::Budget::new(total), total / 2), each: total / 2 }
+        Self {
+            users: PerUser::sharing(host::Budget::new(total), total / 2),
+            each: total / 2,
+            kept: host::Budget::new(total / 4),
+        }
+    }
+
+    pub(super) fn try_keep(&self, bytes: usize) -> Option<host::Charge> {
+        self.kept.try_charge(bytes)
     }
 
     /// A budget by itself would let one charge exceed it.

@@ -4,6 +4,9 @@
 //! next must begin. A write there returns from memory if the stream's claims cover it. Any other write goes to the servers,
 //! as does every read and `stat`. The servers order those against the claims, so nothing here lays bytes over a read.
 //!
+//! Once a descriptor has come back to what it wrote, its streams *keep* their latest bytes. Writes and reads of those
+//! stay in memory too.
+//!
 //! A large write that begins no such run, like a rank's part of one variable, gets a stream of its own. That claims just the call's
 //! bytes, so the call waits for two rounds of headers and not for its data.
 //!
@@ -14,6 +17,9 @@
 //! | `memory.rs` | Bounds what all streams hold |
 //! | `backlog.rs` | Bounds how far one stream runs ahead of the servers |
 //! | `state.rs` | Accepts a write into the records that are being filled |
+//! | `habits.rs` | Decides whether a descriptor's streams keep their bytes |
+//! | `kept.rs` | Holds those bytes, in any order and with gaps |
+//! | `reads.rs` | Answers reads from them |
 //! | `syncs.rs` | Stores a stream's writes for another descriptor's `fsync` |
 //! | `task.rs` | Claims ahead, flushes, and ends the stream |
 //! | `losses.rs` | Says who must hear of a claim that could not be closed |
@@ -21,16 +27,19 @@
 //!
 //! Invariants:
 //!
-//! - Every byte before the frontier is flushed exactly once, or is reported as lost. It is never released.
-//! - Every claimed byte from the frontier on is released when the stream ends.
+//! - Every byte that has taken a write is flushed exactly once, or is reported as lost. It is never released.
+//! - Every other claimed byte is released when the stream ends.
 //! - A stream keeps its descriptor open, so no lock passes on and no size is reported before it has ended.
 //!
 //! Lock order: the session's state, [`table::Streams`], a stream's state.
 
 mod backlog;
+mod habits;
+mod kept;
 mod losses;
 pub(super) mod memory;
 mod others;
+mod reads;
 mod state;
 mod syncs;
 pub(super) mod table;
@@ -62,7 +71,17 @@ impl Handle {
 
     /// Whether a write at this offset would go on with a stream, so that [`Self::stream`] is likely to take it.
     pub fn has_stream_at(&self, offset: u64) -> bool {
-        self.0.watch.buffer.streams.at(self.0.watch.descriptor.0, offset).is_some()
+        self.0.watch.buffer.streams.at(self.0.watch.descriptor.0, offset, self.layout()).is_some()
+    }
+
+    /// Whether a write runs from stored bytes into kept ones. [`Self::stream`] then takes it, in two parts.
+    pub fn has_seam_in(&self, offset: u64, length: usize) -> bool {
+        self.seam_in(offset, length).is_some()
+    }
+
+    fn seam_in(&self, offset: u64, length: usize) -> Option<u64> {
+        let watch = &self.0.watch;
+        watch.buffer.streams.seam_in(watch.descriptor.0, &(offset..offset.saturating_add(length as u64)))
     }
 
     /// Buffers a write under a claim if that needs no waiting, and returns whether it did.
@@ -78,6 +97,22 @@ impl Handle {
         if !self.writes_behind() {
             return Ok(false);
         }
+        if self.stream_whole(offset, bytes).await? {
+            return Ok(true);
+        }
+        // At the servers, the whole write would take the kept bytes from their claim, and so end the stream.
+        let Some(seam) = self.seam_in(offset, bytes.len()).filter(|_| bytes.len() <= WRITE_MAX) else {
+            return Ok(false);
+        };
+        let (stored, kept) = bytes.split_at((seam - offset) as usize);
+        self.write_through(offset, stored).await?;
+        if !self.stream_whole(seam, kept).await? {
+            self.write_through(seam, kept).await?;
+        }
+        Ok(true)
+    }
+
+    async fn stream_whole(&self, offset: u64, bytes: &[u8]) -> Result<bool> {
         let offers = async {
             while let Some(stream) = self.find_stream(offset, bytes.len())? {
                 let progress = stream.progress.notified();
@@ -97,8 +132,8 @@ impl Handle {
     /// It is for a caller that must copy a write in order to keep it waiting, as a mount must. If such a caller delays its answer
     /// to the write before, the bytes wait in the program's own memory instead.
     pub fn await_stream_room(&self, offset: u64) -> Option<impl Future<Output = ()> + use<>> {
-        let stream = self.0.watch.buffer.streams.at(self.0.watch.descriptor.0, offset)?;
-        let has_room = |state: &State| state.phase > Phase::Accepting || state.backlog.admits(state.frontier);
+        let stream = self.0.watch.buffer.streams.at(self.0.watch.descriptor.0, offset, self.layout())?;
+        let has_room = |state: &State| state.phase > Phase::Accepting || state.has_room();
         let must_wait = !has_room(&stream.state.lock());
         must_wait.then_some(async move { drop(timeout(ROOM_WAIT_MAX, stream.until(has_room)).await) })
     }
@@ -119,15 +154,21 @@ impl Handle {
                 return Ok(None);
             }
         }
-        if let Some(stream) = watch.buffer.streams.at(watch.descriptor.0, offset) {
+        if let Some(stream) = watch.buffer.streams.at(watch.descriptor.0, offset, self.layout()) {
             return Ok(Some(stream));
+        }
+        if self.has_seam_in(offset, length) {
+            return Ok(None);
         }
         let state = watch.session.state.lock();
         if state.is_ending || state.files.get(&watch.id).is_none_or(|open| open.permit.is_some()) {
             return Ok(None);
         }
-        let stream =
-            watch.buffer.streams.begin_if_due(watch.descriptor.0, offset, length as u64, self.layout());
+        let stream = watch.buffer.streams.begin_if_due(
+            watch.descriptor.0,
+            offset..offset + length as u64,
+            self.file(),
+        );
         Ok(stream.inspect(|stream| watch.session.host.detach(stream.clone().run(self.clone()))))
     }
 
@@ -135,6 +176,7 @@ impl Handle {
         let (session, user) = (&self.0.watch.session, self.0.watch.user);
         let memory = session.stream_memory.as_ref().expect("only a client with that memory begins a stream");
         let writer = Writer { layout: self.layout(), memory, user, host: &session.host };
-        stream.offer(&writer, offset, bytes, |state, record| stream.flush(state, self, record))
+        let flush = |state: &mut State, record| stream.flush(state, self, record);
+        stream.offer(&writer, offset, bytes, flush, |state, block| stream.evict(state, self, block))
     }
 }

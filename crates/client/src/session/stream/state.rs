@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use data::{AcceptTimes, Claim, Filling, Right};
+use data::{AcceptTimes, Claim, End, Filling, Right};
 use host::{Charge, Host};
 use layout::Layout;
 use parking_lot::Mutex;
@@ -13,12 +13,19 @@ use tokio::sync::Notify;
 use tokio::time::Instant;
 
 use super::backlog::Backlog;
+use super::habits::Manner;
+use super::kept::{Block, Gaps, Kept, jump_max};
 use super::memory::Memory;
 
 /// A record is about this long, unless its claim or its stream ends first.
 const RECORD_BYTES: u64 = 4 << 20;
 /// While writes come, a stream looks this often whether its claims' sessions must be prolonged.
 const KEEP_RIGHTS_PERIOD: Duration = Duration::from_millis(100);
+/// A stream that has kept this many bytes counts as having saved so many writes, however few it has had.
+const LONG_BYTES: u64 = 256 << 10;
+const LONG_WRITES: u32 = 64;
+/// A gap costs about as many round trips as this many buffered writes save.
+const WRITES_PER_GAP: u32 = 4;
 
 /// What became of a write that was offered to a stream.
 #[derive(PartialEq, Eq)]
@@ -71,7 +78,15 @@ pub(super) struct State {
     pub claims: VecDeque<Arc<Claim>>,
     /// Whether the bytes after the last claim cannot be had.
     pub is_blocked: bool,
+    pub manner: Manner,
+    /// Only a stream that [appends](Manner::Appends) fills a record. Any other keeps its bytes.
     pub filling: Option<Record>,
+    pub kept: Kept,
+    /// Those of the blocks that have been flushed, in order.
+    pub gaps: Vec<Gaps>,
+    /// Its last lease on the file's end.
+    pub end: Option<End>,
+    pub has_failed_a_flush: bool,
     /// A sync waits for the bytes before this, so a record that has any is flushed though it is not full.
     pub flush_before: u64,
     /// Where the records that are being flushed begin.
@@ -80,7 +95,7 @@ pub(super) struct State {
     /// When a record last landed, or was sent while none was in flight.
     pub last_progress: Instant,
     rights_kept: Instant,
-    writes: u32,
+    pub writes: u32,
 }
 
 /// The bytes of one flush.
@@ -102,18 +117,34 @@ impl State {
     /// Every byte before this is stored or lost.
     pub fn first_unstored(&self) -> u64 {
         let filling = self.filling.as_ref().map(|record| record.room.start);
-        self.in_flight.first().copied().or(filling).unwrap_or(self.frontier)
+        self.in_flight.first().copied().or(filling).unwrap_or(self.first_writable())
     }
 
-    /// Whether a rival, a recall or a lapse has taken any bytes from the frontier on.
+    pub fn first_writable(&self) -> u64 {
+        self.kept.start().unwrap_or(self.frontier)
+    }
+
+    /// Whether its records in flight leave room for a write beyond the frontier.
+    pub fn has_room(&self) -> bool {
+        self.backlog.admits(self.first_writable())
+    }
+
+    fn takes(&self, offset: u64, layout: &Layout) -> bool {
+        let jump = if self.manner == Manner::Skips { jump_max(layout) } else { 0 };
+        (self.first_writable()..=self.frontier + jump).contains(&offset)
+    }
+
+    /// Whether a rival, a recall or a lapse has taken any bytes that it could still write.
     pub fn has_lost_a_claim(&self) -> bool {
         self.claims.iter().any(|claim| claim.right(self.frontier) == Right::Ended)
+            || self.kept.right(&(0..self.frontier)) == Right::Ended
     }
 
     fn keep_rights(&mut self) {
         if self.last_offer >= self.rights_kept + KEEP_RIGHTS_PERIOD {
             self.rights_kept = self.last_offer;
             self.claims.iter().for_each(|claim| claim.keep_right());
+            self.kept.claims_on(&(0..self.frontier)).for_each(|(claim, _)| claim.keep_right());
         }
     }
 
@@ -133,14 +164,7 @@ impl State {
         let mut records = VecDeque::new();
         let mut start = self.filling.as_ref().map_or(self.frontier, |record| record.room.end);
         while start < end {
-            let claim = self.claims.iter().find(|claim| claim.range().contains(&start));
-            let claim = claim.expect("the claims cover the write").clone();
-            let (room, code) =
-                (record_at(writer.layout, start..claim.range().end), writer.layout.code_at(start));
-            let length = (room.end - room.start) as usize;
-            // The fragments are kept until the record has landed.
-            let encoded = length / code.k() * code.filled();
-            let charge = writer.memory.try_charge(writer.user, encoded)?;
+            let (claim, room, charge) = record_at(writer, &self.claims, start)?;
             start = room.end;
             records.push_back(Record {
                 bytes: claim.begin_flush(room.clone()),
@@ -155,8 +179,22 @@ impl State {
     }
 }
 
+/// The claim, the room and the memory for a record that begins at `start`. `None` if memory is short.
+pub(super) fn record_at(
+    writer: &Writer,
+    claims: &VecDeque<Arc<Claim>>,
+    start: u64,
+) -> Option<(Arc<Claim>, Range<u64>, Charge)> {
+    let claim = claims.iter().find(|claim| claim.range().contains(&start));
+    let claim = claim.expect("the claims cover the write").clone();
+    let (room, code) = (room_in(writer.layout, start..claim.range().end), writer.layout.code_at(start));
+    // The fragments are kept until the record has landed.
+    let encoded = (room.end - room.start) as usize / code.k() * code.filled();
+    Some((claim, room, writer.memory.try_charge(writer.user, encoded)?))
+}
+
 /// The first record of the rest of a claim. It ends at a whole row of units, and leaves no short record behind it.
-fn record_at(layout: &Layout, rest: Range<u64>) -> Range<u64> {
+fn room_in(layout: &Layout, rest: Range<u64>) -> Range<u64> {
     let (chunk, row) =
         (layout.chunk_at(rest.start).start, layout.code_at(rest.start).k() as u64 * u64::from(layout.unit));
     let end = chunk + (rest.start - chunk + RECORD_BYTES).next_multiple_of(row);
@@ -174,7 +212,12 @@ impl Stream {
             last_offer: Instant::now(),
             claims: VecDeque::new(),
             is_blocked: false,
+            manner: Manner::Appends,
             filling: None,
+            kept: Kept::default(),
+            gaps: Vec::new(),
+            end: None,
+            has_failed_a_flush: false,
             flush_before: start,
             in_flight: BTreeSet::new(),
             backlog: Backlog::new(start),
@@ -185,9 +228,27 @@ impl Stream {
         Self { descriptor, state: Mutex::new(state), news: Arc::default(), progress: Notify::new() }
     }
 
+    /// From its first byte to its frontier.
+    pub fn accepted(&self) -> Range<u64> {
+        let state = self.state.lock();
+        state.start..state.frontier
+    }
+
     pub fn goes_on_at(&self, offset: u64) -> bool {
         let state = self.state.lock();
         state.phase < Phase::Retired && state.frontier == offset && state.call_end != Some(offset)
+    }
+
+    /// Whether it is one that keeps its bytes, and a write at this offset is for it.
+    pub fn keeps_at(&self, offset: u64, layout: &Layout) -> bool {
+        let state = self.state.lock();
+        state.manner != Manner::Appends && state.phase < Phase::Retired && state.takes(offset, layout)
+    }
+
+    /// Where the bytes begin that it can still write, if it is one that keeps them.
+    pub fn keeps_from(&self) -> Option<u64> {
+        let state = self.state.lock();
+        (state.manner != Manner::Appends && state.phase == Phase::Accepting).then(|| state.first_writable())
     }
 
     pub fn stalled_for(&self) -> Duration {
@@ -199,17 +260,18 @@ impl Stream {
         }
     }
 
-    /// Each record that the write fills is given to `flush`.
+    /// Each record that the write fills is given to `flush`, and each block that can be kept no longer to `evict`.
     pub fn offer(
         &self,
         writer: &Writer,
         offset: u64,
         mut bytes: &[u8],
         flush: impl Fn(&mut State, Record),
+        evict: impl Fn(&mut State, Block),
     ) -> Offer {
         let (state, end) = (&mut *self.state.lock(), offset + bytes.len() as u64);
         match state.phase {
-            _ if state.frontier != offset => return Offer::Refused,
+            _ if !state.takes(offset, writer.layout) => return Offer::Refused,
             // The caller that the claims are for has gone, and this is another.
             Phase::Accepting if state.call_end.is_some_and(|claimed| claimed != end) => {
                 self.stop_accepting(state);
@@ -219,11 +281,16 @@ impl Stream {
             Phase::Releasing => return Offer::Wait,
             Phase::Retired | Phase::Ended => return Offer::Refused,
         }
-        if !state.backlog.admits(offset) {
+        let is_beyond = end > state.frontier;
+        if is_beyond && !state.has_room() {
             return Offer::Wait;
         }
         state.keep_rights();
-        let records = match state.right_until(end) {
+        let right = if is_beyond { state.right_until(end) } else { Right::Stands };
+        let records = match right.min(state.kept.right(&(offset..end))) {
+            Right::Stands if state.manner != Manner::Appends => {
+                return self.keep(state, writer, (offset, bytes), evict);
+            }
             Right::Stands => state.next_records(writer, end),
             Right::Pending => {
                 self.news.notify_one();
@@ -264,6 +331,39 @@ impl Stream {
         Offer::Accepted
     }
 
+    /// For a write that its claims allow.
+    fn keep(
+        &self,
+        state: &mut State,
+        writer: &Writer,
+        (offset, bytes): (u64, &[u8]),
+        evict: impl Fn(&mut State, Block),
+    ) -> Offer {
+        let frontier = state.frontier.max(offset + bytes.len() as u64);
+        if offset > state.frontier && state.kept.is_ragged() {
+            self.stop_accepting(state);
+            return Offer::Wait;
+        }
+        if !state.kept.extend(writer, &state.claims, state.frontier..frontier) {
+            match state.kept.take_if(|block, _| block.end <= offset) {
+                Some(oldest) => evict(state, oldest),
+                None if state.in_flight.is_empty() => self.stop_accepting(state),
+                None => {}
+            }
+            return Offer::Wait;
+        }
+        state.backlog.note_admitted(state.last_offer);
+        state.kept.write(offset, bytes, writer.host.uptime());
+        (state.frontier, state.writes) = (frontier, state.writes.wrapping_add(1));
+        while state.claims.pop_front_if(|claim| claim.range().end <= frontier).is_some() {
+            self.news.notify_one();
+        }
+        while let Some(oldest) = state.kept.take_excess() {
+            evict(state, oldest);
+        }
+        Offer::Accepted
+    }
+
     pub fn stop_accepting(&self, state: &mut State) {
         if state.phase == Phase::Accepting && state.in_flight.is_empty() {
             state.last_progress = Instant::now();
@@ -272,11 +372,18 @@ impl Stream {
         self.news.notify_one();
     }
 
-    /// Returns its frontier, how many writes it has accepted, and whether it was for a single call.
+    /// Returns its frontier, how many writes it has saved, and whether it was for a single call.
     pub fn retire(&self) -> (u64, u32, bool) {
         let state = &mut *self.state.lock();
         state.phase = Phase::Retired;
-        (state.frontier, state.writes, state.call_end.is_some())
+        // A gap costs as much as a few writes save. But a program's next writes must find a stream even if its rewrites came too
+        // late for this one, because it would otherwise never have bytes to rewrite in memory.
+        let gaps = state.gaps.iter().map(|gaps| gaps.ranges.len() as u32).sum::<u32>();
+        let is_long =
+            state.manner != Manner::Appends && gaps == 0 && state.frontier - state.start >= LONG_BYTES;
+        let writes =
+            state.writes.saturating_sub(WRITES_PER_GAP * gaps).max(if is_long { LONG_WRITES } else { 0 });
+        (state.frontier, writes, state.call_end.is_some())
     }
 
     /// Returns once it has flushed and released everything, or has failed to.

@@ -10,7 +10,10 @@ use futures::future::join_all;
 use layout::Layout;
 use parking_lot::Mutex;
 
+use super::habits::{Habits, Manner};
+use super::kept::jump_max;
 use super::state::Stream;
+use crate::File;
 
 /// A run of writes becomes a stream only once it is this long, so that small files pay for no claim. If the file's chunks
 /// are tiny, as in the simulator, an eighth of one is enough.
@@ -26,6 +29,8 @@ const LONE_CALL_BYTES_MIN: u64 = 256 << 10;
 const LONE_CALLS_BYTES_MAX: u64 = 32 << 20;
 /// How many runs of one file are remembered.
 const RUNS_MAX: usize = 256;
+/// Whether streams ever [keep](super::kept) their bytes. Without that, each rewrite and each read ends its stream.
+const KEEPS_BYTES: bool = true;
 
 /// The streams of one open file.
 #[derive(Default)]
@@ -33,6 +38,8 @@ pub(in crate::session) struct Streams {
     table: Mutex<Table>,
     /// See [`protocol::namespace::Contents::takes_claims`].
     are_allowed: AtomicBool,
+    /// Whether any write has been noted. Until then a read need not take the lock.
+    has_writers: AtomicBool,
 }
 
 #[derive(Default)]
@@ -47,6 +54,7 @@ struct Table {
     /// After a lone call has found its bytes taken, as an overwrite does, so many of the next do not ask. That doubles each time.
     lone_calls_to_skip: u32,
     lone_backoff: u32,
+    habits: Habits,
 }
 
 /// Sequential writes that have no stream.
@@ -79,6 +87,25 @@ impl Table {
         let is_large_jump = writes == 0 && has_written && length >= LONE_CALL_BYTES_MIN.min(chunk / 4);
         (is_large_jump && self.admits_lone_call())
             .then(|| Stream::new(descriptor, call.start, Some(call.end)))
+    }
+
+    /// Learns the descriptor's habits from a write that no stream has taken. Returns the bytes that a stream would take with it, or
+    /// `None` if it only overwrites, because no claim could be had there.
+    fn study(&mut self, descriptor: u64, call: Range<u64>, file: &File) -> Option<Range<u64>> {
+        let own = self.streams.iter().filter(|stream| stream.descriptor == descriptor);
+        let buffered = Vec::from_iter(own.map(|stream| stream.accepted()));
+        let is_written = |byte: u64| file.has_written(byte) || buffered.iter().any(|it| it.contains(&byte));
+        if is_written(call.start) {
+            self.habits.note_revisit(descriptor);
+        }
+        let habit = self.habits.of(descriptor);
+        habit.reach = buffered.iter().map(|it| it.end).fold(habit.reach, u64::max);
+        let skipped_from = habit.note_write(&call, jump_max(file.layout()));
+        // It goes on with a run if it only skips a little, or begins with the run's last bytes.
+        let is_overlapping = habit.manner != Manner::Appends && is_written(call.start);
+        let mut ends = self.runs.iter().filter(|run| run.descriptor == descriptor).map(|run| run.end);
+        let start = ends.rfind(|end| skipped_from == Some(*end) || is_overlapping && call.contains(end));
+        (!is_written(call.end - 1)).then(|| start.unwrap_or(call.start)..call.end)
     }
 
     fn admits_lone_call(&mut self) -> bool {
@@ -132,27 +159,45 @@ impl Streams {
     }
 
     /// The stream that a descriptor's write at this offset would go on with.
-    pub(super) fn at(&self, descriptor: u64, offset: u64) -> Option<Arc<Stream>> {
+    pub(super) fn at(&self, descriptor: u64, offset: u64, layout: &Layout) -> Option<Arc<Stream>> {
         let table = self.table.lock();
-        table
-            .streams
-            .iter()
-            .rfind(|stream| stream.descriptor == descriptor && stream.goes_on_at(offset))
-            .cloned()
+        let own = || table.streams.iter().filter(|stream| stream.descriptor == descriptor);
+        let stream = own().rfind(|stream| stream.goes_on_at(offset));
+        stream.or_else(|| own().rfind(|stream| stream.keeps_at(offset, layout))).cloned()
+    }
+
+    /// If a write begins before the bytes that one of its descriptor's streams keeps and runs into them, where it does so.
+    pub(super) fn seam_in(&self, descriptor: u64, call: &Range<u64>) -> Option<u64> {
+        let table = self.table.lock();
+        let own = table.streams.iter().filter(|stream| stream.descriptor == descriptor);
+        own.filter_map(|stream| stream.keeps_from())
+            .filter(|&from| call.start < from && from < call.end)
+            .min()
+    }
+
+    /// Takes note of a read. Returns a stream that may be able to answer it, or that it should not recall, and where that one's
+    /// bytes begin.
+    pub(super) fn note_read(&self, descriptor: u64, read: &Range<u64>) -> Option<(Arc<Stream>, u64)> {
+        let table = &mut *self.has_writers.load(Relaxed).then(|| self.table.lock())?;
+        table.habits.note_revisit(descriptor);
+        let keepers = table.streams.iter().filter_map(|stream| Some((stream, stream.keeps_from()?)));
+        let keepers = keepers.filter(|(stream, from)| *from < read.end || stream.descriptor == descriptor);
+        let (stream, from) = keepers.max_by_key(|&(_, from)| (from < read.end, from))?;
+        Some((stream.clone(), from))
     }
 
     /// Takes note of a write that no stream has taken. Returns a new stream for it, if its run has earned one.
-    pub(super) fn begin_if_due(
-        &self,
-        descriptor: u64,
-        offset: u64,
-        length: u64,
-        layout: &Layout,
-    ) -> Option<Arc<Stream>> {
+    pub(super) fn begin_if_due(&self, descriptor: u64, call: Range<u64>, file: &File) -> Option<Arc<Stream>> {
         let table = &mut *self.table.lock();
-        let stream =
-            Arc::new(table.new_stream(descriptor, offset..offset + length, layout.chunk_at(0).end)?);
-        stream.state.lock().backlog.share_with(table.streams.len());
+        self.has_writers.store(KEEPS_BYTES, Relaxed);
+        let call = if KEEPS_BYTES { table.study(descriptor, call, file)? } else { call };
+        let stream = Arc::new(table.new_stream(descriptor, call, file.layout().chunk_at(0).end)?);
+        {
+            let state = &mut *stream.state.lock();
+            state.backlog.share_with(table.streams.len());
+            state.manner =
+                if state.call_end.is_some() { Manner::Appends } else { table.habits.of(descriptor).manner };
+        }
         table.streams.push(stream.clone());
         Some(stream)
     }
@@ -161,6 +206,8 @@ impl Streams {
     pub(super) fn retire(&self, stream: &Stream) {
         let table = &mut *self.table.lock();
         let (end, writes, is_for_one_call) = stream.retire();
+        let habit = table.habits.of(stream.descriptor);
+        habit.reach = habit.reach.max(end);
         if is_for_one_call {
             table.lone_backoff =
                 if writes > 0 { 0 } else { BACKOFF_WRITES_MAX.min(table.lone_backoff * 2 + 1) };

@@ -17,6 +17,7 @@ use protocol::claim::CHUNKS_AHEAD_MAX;
 use protocol::{Sabotage, sabotaged};
 use tokio::time::{Instant, sleep};
 
+use super::kept::Block;
 use super::state::{Phase, Record, State, Stream};
 use crate::File;
 use crate::session::Handle;
@@ -32,7 +33,8 @@ impl State {
     /// Where the claims that it should ask for now begin. It claims twice as far ahead as it has come, but no further than its backlog
     /// will soon admit. More would only reach into the next rank's slab, and each such claim must be stored and then released.
     fn next_claims(&self, layout: &Layout) -> Vec<u64> {
-        let forecast = self.backlog.horizon().min(self.frontier + 2 * (self.frontier - self.start));
+        let horizon = self.backlog.horizon() + (self.frontier - self.first_writable());
+        let forecast = horizon.min(self.frontier + 2 * (self.frontier - self.start));
         let goal = self.call_end.unwrap_or(self.wanted.max(forecast).min(MAX_FILE_SIZE));
         let starts = successors(Some(self.claimed_until()), |&start| Some(layout.chunk_at(start).end));
         let most = if self.is_blocked { 0 } else { (CHUNKS_AHEAD_MAX + 1).saturating_sub(self.claims.len()) };
@@ -64,6 +66,8 @@ impl Stream {
                 {
                     self.flush(state, &handle, awaited);
                 }
+                let awaited = state.flush_before;
+                self.evict_while(state, &handle, |block, _| block.start < awaited);
                 let starts =
                     if reserving.is_none() { state.next_claims(handle.layout()) } else { Vec::new() };
                 if !starts.is_empty() {
@@ -94,6 +98,8 @@ impl Stream {
                         self.flush(state, &handle, old);
                     }
                     state.filling.iter().for_each(|record| record.claim.confirm(&record.accepted));
+                    self.evict_while(state, &handle, |_, age| age >= RECORD_AGE_MAX);
+                    state.kept.confirm();
                 }
             }
             self.progress.notify_waiters();
@@ -106,6 +112,7 @@ impl Stream {
         streams.retire(&self);
         self.progress.notify_waiters();
         self.until(|state| state.in_flight.is_empty()).await;
+        self.release_gaps(&handle).await;
         streams.remove(&self);
         drop(handle);
         self.state.lock().phase = Phase::Ended;
@@ -138,6 +145,8 @@ impl Stream {
                 Some(last) => self.flush(state, handle, last),
                 None => {}
             }
+            self.evict_while(state, handle, |_, _| true);
+            state.end = None;
             (state.frontier, mem::take(&mut state.claims))
         };
         let release = async |claim: Arc<Claim>| {
@@ -149,24 +158,71 @@ impl Stream {
         join_all(claims.into_iter().map(release)).await;
     }
 
+    /// Call it once all flushes have ended. If one has failed, the gaps stay claimed: see [`super::kept`].
+    async fn release_gaps(&self, handle: &Handle) {
+        let blocks = {
+            let state = &mut *self.state.lock();
+            Some(mem::take(&mut state.gaps)).filter(|_| !state.has_failed_a_flush)
+        };
+        // The furthest go first, so that what is left of a gap always follows a write, where a rerun looks for it.
+        for gaps in blocks.into_iter().flatten().rev() {
+            if let Err(error) = gaps.release().await {
+                return handle.note_lost_claim(error, gaps.claim.range());
+            }
+        }
+    }
+
     /// Gives a record a task of its own.
     pub(super) fn flush(self: &Arc<Self>, state: &mut State, handle: &Handle, record: Record) {
+        let Record { claim, bytes, charge, accepted, .. } = record;
+        self.send(state, handle, bytes.range(), async move {
+            let _charge = charge;
+            claim.flush(bytes, accepted).await
+        });
+    }
+
+    /// The same for a block. Its gaps can be released only when the stream ends, so it ends now if there are any.
+    pub(super) fn evict(self: &Arc<Self>, state: &mut State, handle: &Handle, block: Block) {
+        let (range, (gaps, work)) = (block.range(), block.flush());
+        if !gaps.ranges.is_empty() {
+            state.gaps.push(gaps);
+            self.stop_accepting(state);
+        }
+        self.send(state, handle, range, work);
+    }
+
+    fn evict_while(
+        self: &Arc<Self>,
+        state: &mut State,
+        handle: &Handle,
+        is_due: impl Fn(Range<u64>, Duration) -> bool,
+    ) {
+        while let Some(block) = state.kept.take_if(&is_due) {
+            self.evict(state, handle, block);
+        }
+    }
+
+    fn send(
+        self: &Arc<Self>,
+        state: &mut State,
+        handle: &Handle,
+        range: Range<u64>,
+        flush: impl Future<Output = crate::Result<()>> + Send + 'static,
+    ) {
         if state.in_flight.is_empty() {
             state.last_progress = Instant::now();
         }
-        state.in_flight.insert(record.room.start);
-        let departure = state.backlog.depart(record.room.start..state.frontier.min(record.room.end));
+        state.in_flight.insert(range.start);
+        let departure = state.backlog.depart(range.clone());
         let (stream, owner) = (self.clone(), handle.clone());
         handle.0.watch.session.host.detach(async move {
-            let Record { claim, bytes, charge, accepted, .. } = record;
-            let range = bytes.range();
-            let outcome = claim.flush(bytes, accepted).await;
-            drop((claim, charge));
-            let has_failed = outcome.map_err(|error| owner.note_lost_claim(error, range.clone())).is_err();
+            let has_failed =
+                flush.await.map_err(|error| owner.note_lost_claim(error, range.clone())).is_err();
             // The descriptor must be closed by the time that its stream has ended.
             drop(owner);
             let state = &mut *stream.state.lock();
             if has_failed {
+                state.has_failed_a_flush = true;
                 stream.stop_accepting(state);
             }
             state.in_flight.remove(&range.start);

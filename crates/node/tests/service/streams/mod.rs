@@ -5,6 +5,7 @@ mod faults;
 mod flow;
 mod random;
 mod reruns;
+mod rewrites;
 mod room;
 
 use std::ops::Range;

@@ -33,6 +33,27 @@ async fn strike(site: &mut Site, dice: &Dice, code: layout::Code) {
     }
 }
 
+/// Writes on as a library with a block cache does: it reads and rewrites near its end, and skips bytes that it may fill later.
+async fn revisit(file: &Handle, tag: u8, offset: &mut u64, expected: &mut Vec<u8>, dice: &Dice) {
+    for turn in 0..dice.range(1..40u8) {
+        let near = (*offset + 2 * CALL).saturating_sub(dice.range(0..8 * CALL));
+        let (start, length) = (if dice.chance(0.4) { *offset } else { near }, 1 + dice.range(0..2 * CALL));
+        if dice.chance(0.3) {
+            let rest = expected.get(start as usize..).unwrap_or_default();
+            assert_same(
+                &file.read(start, length as usize).await.unwrap(),
+                &rest[..rest.len().min(length as usize)],
+            );
+            continue;
+        }
+        let (end, bytes) = (start + length, pattern(tag ^ turn << 1, start..start + length));
+        file.write(start, &bytes).await.unwrap();
+        expected.resize(expected.len().max(end as usize), 0);
+        expected[start as usize..end as usize].copy_from_slice(&bytes);
+        *offset = end.max(*offset);
+    }
+}
+
 #[test]
 fn random_streams_rivals_reads_and_truncates_agree_with_a_file_in_memory() {
     for code in ["1+2", "2+2", "4+1", "3+2", "8+2"] {
@@ -41,7 +62,8 @@ fn random_streams_rivals_reads_and_truncates_agree_with_a_file_in_memory() {
             start(site, code).await;
             let (dice, mut writers) = (site.world.dice().fork(), Vec::new());
             for name in ["c0", "c1", "c2"] {
-                let client = site.client_with(name, write_behind()).await;
+                let client =
+                    site.client_with(name, Options { trusts_clocks: name != "c2", ..write_behind() }).await;
                 writers.push(Writer { file: open(&client).await, client, offset: dice.range(0..2 * SPAN) });
             }
             let (mut expected, mut buffered) = (Vec::new(), 0);
@@ -53,7 +75,7 @@ fn random_streams_rivals_reads_and_truncates_agree_with_a_file_in_memory() {
                     expected[range.start as usize..range.end as usize]
                         .copy_from_slice(&pattern(step as u8, range));
                 };
-                match dice.range(0..20) {
+                match dice.range(0..26) {
                     0..9 => {
                         let (call, start) = (1 + dice.range(0..4 * CALL), *offset);
                         *offset += call * (1 + dice.range(0..12));
@@ -76,6 +98,7 @@ fn random_streams_rivals_reads_and_truncates_agree_with_a_file_in_memory() {
                         expected.resize(near as usize, 0);
                     }
                     16 => file.sync().await.unwrap(),
+                    20..26 => revisit(file, step as u8, offset, &mut expected, &dice).await,
                     17 => *offset = dice.range(0..2 * SPAN),
                     _ => strike(site, &dice, code.parse().unwrap()).await,
                 }
