@@ -110,6 +110,8 @@ enum Command {
     Quota(admin::quota::Quotas),
     /// Show live throughput and latency, by server, client, user and job
     Top(admin::top::Top),
+    /// Say why a past checkpoint took as long as it did, given its file or its job. Needs no key inside a mount
+    Explain(admin::explain::Explain),
     /// List the mounts, or shut one out
     #[command(subcommand)]
     Client(admin::clients::Clients),
@@ -174,6 +176,7 @@ impl Command {
             Command::Path(path) => path.run(),
             Command::Quota(quota) => quota.run(),
             Command::Top(top) => top.run(),
+            Command::Explain(explain) => explain.run(),
             Command::Client(clients) => clients.run(),
             Command::Server(server) => server.run(),
             Command::Maintenance(maintenance) => maintenance.run(),

@@ -13,8 +13,8 @@ pub use data::{
 };
 pub use link::deadline::{shortened, with_shorter_deadline};
 pub use link::{
-    CapCache, DeathNotice, GiveUpError, Identity, Inspection, MetaError, MetaLink, Outage, Paced, PerUser,
-    RISK_OF_GIVING_UP, RpcError, VoterState,
+    CapCache, DeathNotice, FragmentLog, GiveUpError, Identity, Inspection, MetaError, MetaLink, Outage,
+    Paced, PerUser, RISK_OF_GIVING_UP, RpcError, VoterState,
 };
 pub use names::{Client, Created, Movers, Publication, Stripes};
 pub use protocol::namespace;

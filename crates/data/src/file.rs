@@ -381,6 +381,11 @@ impl File {
         self.shared.layout_check.predates_restore()
     }
 
+    /// The bytes of this client's records that have met other records since the last call. It is only for reports.
+    pub fn take_overwritten(&self) -> u64 {
+        self.shared.writer.overwritten.swap(0, std::sync::atomic::Ordering::Relaxed)
+    }
+
     /// The file's id.
     pub fn id(&self) -> FileId {
         self.shared.id

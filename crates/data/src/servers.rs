@@ -322,6 +322,12 @@ impl Servers {
         self.0.peers.lock().values().filter_map(Weak::upgrade).collect()
     }
 
+    /// What each server's fragments have taken so far, by its name and address.
+    pub fn fragment_logs(&self) -> BTreeMap<(ServerId, String), link::FragmentLog> {
+        let peers = self.0.peers.lock();
+        peers.iter().filter_map(|(name, peer)| Some((name.clone(), peer.upgrade()?.fragment_log()))).collect()
+    }
+
     /// See [`Self::set_directory`].
     pub(crate) fn directory(&self) -> Option<&MetaLink> {
         self.0.directory.get()

@@ -74,6 +74,8 @@ pub(crate) struct Writer {
     pub(crate) runs: Mutex<crate::footprint::WrittenRuns>,
     /// See [`OwnWrites::abandoned`].
     abandoned: AtomicU64,
+    /// See [`crate::File::take_overwritten`].
+    pub(crate) overwritten: AtomicU64,
     offer_backoff: Mutex<OfferBackoff>,
     /// When a write last failed because its group stayed full.
     last_full: Mutex<Option<Instant>>,
@@ -244,6 +246,7 @@ impl Writer {
             reach: Mutex::default(),
             runs: Mutex::default(),
             abandoned: AtomicU64::new(0),
+            overwritten: AtomicU64::new(0),
             offer_backoff: Mutex::default(),
             last_full: Mutex::default(),
         }
@@ -486,7 +489,7 @@ impl Writer {
         };
         let mut has_returned = Liveness::current().has_returned();
         let (drawn, mut may_redate) = (Instant::now(), true);
-        let (mut was_vacant, mut redated) = (false, None);
+        let (mut was_vacant, mut redated, mut is_counted) = (false, None, false);
         loop {
             let (began, mut floor) = (Instant::now(), Version::default());
             if !lead.ahead.is_zero() {
@@ -529,6 +532,9 @@ impl Writer {
                         });
                     }
                     continue;
+                }
+                if heard.overwrites && !mem::replace(&mut is_counted, true) {
+                    self.overwritten.fetch_add(header.stripe.range.len() as u64, SeqCst);
                 }
                 floor = heard.floor;
                 (above, is_harmless) =

@@ -9,6 +9,7 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::os::fd::{AsRawFd, OwnedFd};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -22,6 +23,7 @@ use protocol::namespace::trash::{
 };
 use protocol::namespace::{EndRuns, GetPaths, GetQuotas, GetUsage, ListQuotas, SetQuota};
 use protocol::status::{GetSummary, Status};
+use protocol::timelines::{Checkpoint, ListCheckpoints};
 use protocol::{FileId, wire};
 use rustix::fs::{Mode, OFlags};
 use serde::de::DeserializeOwned;
@@ -88,6 +90,7 @@ requests! {
     RestoreTrash(RestoreTrash) => Vec<protocol::namespace::Answer<FileId>>,
     DiscardTrash(DiscardTrash) => usize,
     EndRuns(EndRuns) => u64,
+    ListCheckpoints(ListCheckpoints) => Vec<Checkpoint>,
 }
 
 impl Request {
@@ -172,7 +175,7 @@ pub struct Channel {
     real_path: PathBuf,
     /// As the user gave it.
     path: PathBuf,
-    stands_for_file: bool,
+    file: Option<FileId>,
 }
 
 impl Channel {
@@ -182,8 +185,9 @@ impl Channel {
         let failed = |error| Error::Path(path.into(), error);
         let mut pinned = Pinned::open(path)?;
         let mut real_path = pinned.real_path().map_err(failed)?;
-        let stands_for_file = !pinned.metadata().map_err(failed)?.is_dir();
-        if stands_for_file {
+        let metadata = pinned.metadata().map_err(failed)?;
+        let file = (!metadata.is_dir()).then(|| FileId(metadata.ino() % (1 << FileId::BITS)));
+        if file.is_some() {
             real_path.pop();
             pinned = Pinned::open(&real_path)?;
         }
@@ -192,12 +196,17 @@ impl Channel {
         let directory = rustix::fs::open(pinned.path(), flags, Mode::empty()).map_err(explain)?;
         // The ioctl's number could mean something else to another file system.
         rustix::fs::fgetxattr(&directory, striping::MAY_BUFFER, &mut [0; 1]).map_err(explain)?;
-        Ok(Self { directory, real_path, path: path.into(), stands_for_file })
+        Ok(Self { directory, real_path, path: path.into(), file })
     }
 
     /// Whether the path was not a directory's, but that of something in [`Self::directory`].
     pub fn stands_for_file(&self) -> bool {
-        self.stands_for_file
+        self.file.is_some()
+    }
+
+    /// The inode of that.
+    pub fn file(&self) -> Option<FileId> {
+        self.file
     }
 
     /// The absolute path of the directory that it goes through.

@@ -33,6 +33,7 @@ mod ops;
 pub mod pinned;
 pub mod recoding;
 pub mod striping;
+mod timelines;
 mod unmounted;
 mod volume;
 mod watchdog;

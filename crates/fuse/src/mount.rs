@@ -120,9 +120,12 @@ pub fn mount(
             .boxed()
     });
     let counted = Arc::downgrade(&volume);
-    volume
-        .client
-        .watch_jobs(move || counted.upgrade().map(|volume| volume.jobs.report()).unwrap_or_default());
+    volume.client.watch_jobs(move || {
+        counted
+            .upgrade()
+            .map(|volume| (volume.jobs.report(), volume.timelines.take_finished()))
+            .unwrap_or_default()
+    });
     let cacher = Arc::downgrade(&volume.lifetimes);
     volume.client.name_cache().enable(Box::new(move |inodes| cacher.upgrade()?.drop_cached(inodes)));
     let recalled = Arc::downgrade(&volume);

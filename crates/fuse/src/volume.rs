@@ -30,6 +30,7 @@ use crate::limits::lookup_timeout::Patience;
 use crate::limits::parking::Parking;
 use crate::limits::recent_users::RecentUsers;
 use crate::ops::write_admission::PARKED_COST;
+use crate::timelines::Timelines;
 
 /// Encoded bytes of one user's writes that have not been answered.
 const WRITE_BUDGET: usize = 72 << 20;
@@ -75,6 +76,7 @@ pub(crate) struct Volume {
     pub trails: Arc<Trails>,
     pub victims: Victims,
     pub jobs: Jobs,
+    pub timelines: Arc<Timelines>,
     pub recodings: Arc<crate::recoding::Jobs>,
     pub control_replies: crate::control::Replies,
 
@@ -130,6 +132,7 @@ impl Volume {
             moves,
             open_directories: Arc::new(open_directories),
             jobs: Jobs::new(client.host().clone()),
+            timelines: Timelines::new(client.servers().clone()),
             trails: files.trails.clone(),
             victims: Victims::default(),
             client,

@@ -5,6 +5,7 @@
 
 mod cap_cache;
 pub mod deadline;
+mod fragment_log;
 pub mod health;
 mod identity;
 mod meta_link;
@@ -16,6 +17,7 @@ pub mod turns;
 pub mod window;
 
 pub use cap_cache::CapCache;
+pub use fragment_log::FragmentLog;
 pub use identity::Identity;
 pub use meta_link::{
     DeathNotice, GiveUpError, Inspection, MetaError, MetaLink, Outage, RISK_OF_GIVING_UP, VoterState,

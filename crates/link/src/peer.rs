@@ -22,6 +22,7 @@ use tokio::time::{Instant, sleep_until, timeout};
 use transport::{Link, Message, ReplySink, Ticket};
 
 use crate::CapCache;
+use crate::fragment_log::FragmentLog;
 use crate::health::{Health, Reading, Wait};
 use crate::target::Target;
 use crate::turns::Turns;
@@ -84,6 +85,7 @@ pub struct Peer {
     /// A guest's.
     cap_cache: Option<Arc<CapCache>>,
     gauge: Mutex<Health>,
+    fragment_log: Mutex<FragmentLog>,
     /// The large fragments that it has yet to answer, if this client writes behind.
     pub window: Window,
     /// Told when a gauged call ends.
@@ -124,6 +126,7 @@ impl Peer {
             bypass: link(),
             cap_cache,
             gauge: Mutex::new(Health::new(Instant::now())),
+            fragment_log: Mutex::default(),
             window: Window::default(),
             call_ended: Notify::new(),
             probe_turns: Turns::default(),
@@ -177,7 +180,9 @@ impl Peer {
         // A header's time says nothing of how fast the server takes bytes.
         let gauged = write.mode.has_bulk().then(|| Waiting::begin(self.clone(), Wait::Answer));
         let bulk = if gauged.is_some() { fragment.clone() } else { Bytes::new() };
-        let mut sent = SentWrite { peer: self.clone(), ticket: None, gauged, bytes: bulk.len() };
+        let is_logged =
+            gauged.as_ref().map(|waiting| self.fragment_log.lock().note_sent(waiting.began)).is_some();
+        let mut sent = SentWrite { peer: self.clone(), ticket: None, gauged, bytes: bulk.len(), is_logged };
         let is_header = write.header.is_claim_or_release() || !write.mode.has_bulk();
         let link = if is_header && self.window.is_busy() {
             &self.bypass
@@ -258,6 +263,11 @@ impl Peer {
             waiting.conclude(sent, reply.as_ref().map(|(_, received)| received.len()), Instant::now());
             reply
         }
+    }
+
+    /// What its fragments have taken so far.
+    pub fn fragment_log(&self) -> FragmentLog {
+        *self.fragment_log.lock().advance(Instant::now())
     }
 
     /// Its health as of now.
@@ -379,6 +389,8 @@ pub struct SentWrite {
     ticket: Option<Ticket>,
     gauged: Option<Waiting>,
     bytes: usize,
+    /// Whether the peer's [`FragmentLog`] has it as under way.
+    is_logged: bool,
 }
 
 impl SentWrite {
@@ -398,11 +410,24 @@ impl SentWrite {
         let ack = decode().inspect_err(|miss| log_miss::<Write>(self.peer.server, miss));
         self.gauged.iter().for_each(|waiting| waiting.conclude(self.bytes, ack.as_ref().map(|_| 0), now));
         self.gauged.iter().for_each(|waiting| timing::Stage::FragmentWrite.record(now - waiting.began));
+        self.end_in_log(|| now, ack.as_ref().ok());
         if let Ok(Ack { cursor, full_percent, .. }) = ack {
             cursor.into_iter().for_each(|cursor| self.peer.note_cursor(cursor, now));
             self.peer.gauge.lock().note_room(full_percent, now);
         }
         ack
+    }
+
+    fn end_in_log(&mut self, now: impl FnOnce() -> Instant, ack: Option<&Ack>) {
+        if std::mem::take(&mut self.is_logged) {
+            self.peer.fragment_log.lock().note_ended(now(), ack);
+        }
+    }
+}
+
+impl Drop for SentWrite {
+    fn drop(&mut self) {
+        self.end_in_log(Instant::now, None);
     }
 }
 

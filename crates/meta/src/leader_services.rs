@@ -135,6 +135,10 @@ impl LeaderServices {
                 Ok(wire::encode(&self.mounts.list(self.namespace.wait().await).await?))
             }
             Request::Service(ServiceRequest::ListJobs(_)) => Ok(wire::encode(&self.mounts.jobs())),
+            Request::Service(ServiceRequest::ListCheckpoints(query)) => {
+                self.count("ListCheckpoints");
+                Ok(wire::encode(&Box::pin(self.mounts.checkpoints(&query)).await?))
+            }
             Request::Service(ServiceRequest::Evict(call)) => {
                 self.namespace.wait().await;
                 self.witnesses.confirm().await?;
@@ -173,8 +177,12 @@ impl LeaderServices {
             }
             Request::Namespace(caller, mut request, origin) => {
                 if let protocol::namespace::Request::RenewLease(call) = &mut request
-                    && let Some(report) = call.mount.take()
+                    && let Some(mut report) = call.mount.take()
                 {
+                    // The mount will send them from its oldest, once it has heard of this leader.
+                    if call.term.0 != self.leader.term() {
+                        report.timelines.clear();
+                    }
                     self.mounts.note_report(ClientId(id.client), report);
                 }
                 self.count(request.counted_name());

@@ -12,6 +12,7 @@
 
 pub mod backup;
 mod bootstrap;
+mod checkpoints;
 mod cluster;
 mod command;
 mod context;

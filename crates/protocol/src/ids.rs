@@ -69,6 +69,13 @@ number! {
     Timestamp(u64), "{}"
 }
 
+impl Timestamp {
+    /// How long after `earlier` it is, or zero.
+    pub fn since(self, earlier: Self) -> std::time::Duration {
+        std::time::Duration::from_nanos(self.0.saturating_sub(earlier.0))
+    }
+}
+
 impl Epoch {
     /// The epoch in which a group is born.
     pub const FIRST: Self = Self(1);

@@ -28,6 +28,7 @@ pub mod size;
 pub mod status;
 pub mod store;
 pub mod suspicion;
+pub mod timelines;
 pub mod users;
 pub mod watch;
 pub mod wire;

@@ -20,6 +20,7 @@ use crate::mounts::{
 };
 pub use crate::nodes::{AddressError, ClusterId, MIN_DOMAINS, Voter};
 use crate::status::{GetSummary, Status};
+use crate::timelines::{Checkpoint, ListCheckpoints};
 use crate::{ProcessId, ServerId, cluster, namespace};
 
 /// Names a request across its retries.
@@ -370,6 +371,7 @@ crate::calls! {
         AcknowledgeEviction => (),
         GetSummary => Status,
         ReportDeath => (),
+        ListCheckpoints => Vec<Checkpoint>,
     }
 }
 

@@ -58,6 +58,8 @@ pub struct MountReport {
     pub open_files: u64,
     /// The jobs that have lately read or written there.
     pub jobs: Vec<JobLoad>,
+    /// The files that were closed there, as far as this leader has not been told of them.
+    pub timelines: Vec<crate::timelines::Reported>,
 }
 
 /// A count of applications' calls, and of the bytes that they moved. Parity is not included.

@@ -286,6 +286,10 @@ pub struct Ack {
     pub reach: Reach,
     /// Every disk of this server that is at this position or beyond has what it acknowledges.
     pub position: SignedPosition,
+    /// How long the server took over it. Only `stripeline explain` uses this and the next.
+    pub server_micros: u32,
+    /// The part of that which was a wait for the disk.
+    pub disk_micros: u32,
 }
 
 /// What a member has of a write that it acknowledges.
@@ -332,6 +336,8 @@ impl Ack {
             written,
             reach,
             position,
+            server_micros: 0,
+            disk_micros: 0,
         }
     }
 

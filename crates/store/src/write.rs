@@ -84,9 +84,18 @@ impl Server {
             Ok(seen) => {
                 let timer = timer.then(timing::Stage::StoreCommit);
                 self.when_durable(seen, move |server, taken| {
+                    let micros = |time: std::time::Duration| time.as_micros().try_into().unwrap_or(u32::MAX);
+                    let (server_micros, disk_micros) =
+                        (micros(call.began.elapsed()), micros(timer.elapsed()));
                     drop(timer);
                     match taken.flatten() {
-                        Ok((ack, told)) => server.acknowledge(call, &write, bytes, ack, told),
+                        Ok((ack, told)) => server.acknowledge(
+                            call,
+                            &write,
+                            bytes,
+                            Ack { server_micros, disk_micros, ..ack },
+                            told,
+                        ),
                         Err(refusal) => call.reply::<Ack>(server, Err(refusal)),
                     }
                 })

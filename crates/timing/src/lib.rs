@@ -114,6 +114,11 @@ pub struct Timer {
 }
 
 impl Timer {
+    /// How long this stage has taken so far.
+    pub fn elapsed(&self) -> Duration {
+        self.began.elapsed()
+    }
+
     /// Ends this stage and begins the next, with one look at the clock.
     pub fn then(mut self, next: Stage) -> Self {
         let now = Instant::now();

@@ -12,8 +12,16 @@ use crate::{Tape, liar, simulate};
 /// No caller may hold its place for longer.
 const PATIENCE: Duration = Duration::from_secs(20);
 const METHODS: [&str; 4] = ["GET ", "GET ", "HEAD ", "POST "];
-const PATHS: [&str; 7] =
-    ["/", "/page.js", "/status.json", "/metrics", "/metrics/cluster", "http://a/..?%", "*"];
+const PATHS: [&str; 8] = [
+    "/",
+    "/page.js",
+    "/status.json",
+    "/checkpoints.json",
+    "/metrics",
+    "/metrics/cluster",
+    "http://a/..?%",
+    "*",
+];
 const VERSIONS: [&str; 4] = [" HTTP/1.1\r\n", " HTTP/1.1\r\n", " HTTP/1.0\n", " HTTP/2.0\r\n"];
 const HEADERS: [&str; 8] = [
     "Host: a\r\n",

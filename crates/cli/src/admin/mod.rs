@@ -5,6 +5,7 @@ pub mod capabilities;
 pub mod clients;
 pub mod code;
 pub mod df;
+pub mod explain;
 pub mod fsck;
 pub mod maintenance;
 pub mod path;

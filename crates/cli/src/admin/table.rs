@@ -32,6 +32,17 @@ pub fn latency(micros: u64) -> String {
     if micros == 0 { "-".to_owned() } else { format!("{:.1} ms", micros as f64 / 1000.0) }
 }
 
+/// With two or three digits.
+pub fn time(time: std::time::Duration) -> String {
+    match time.as_secs_f64() {
+        0.0 => "-".to_owned(),
+        seconds @ ..0.001 => format!("{:.3} ms", seconds * 1000.0),
+        seconds @ ..0.01 => format!("{:.1} ms", seconds * 1000.0),
+        seconds @ ..1.0 => format!("{:.0} ms", seconds * 1000.0),
+        seconds => format!("{seconds:.1} s"),
+    }
+}
+
 /// What is remarkable about a server.
 pub fn remarks(server: &ServerStatus) -> String {
     let state = server.state.to_string();

@@ -22,6 +22,8 @@ pub struct Vantage {
     pub id: FileId,
     /// Whether the user has named something else, which is in this directory.
     pub stands_for_file: bool,
+    /// The inode of that.
+    pub file: Option<FileId>,
     route: Route,
 }
 
@@ -76,6 +78,24 @@ impl Vantage {
         })
     }
 
+    /// The same for a request that is not about names.
+    pub async fn call_service<T: Send + 'static, C>(&self, call: C) -> Result<T>
+    where
+        C: control::Call<Reply = T> + wire::Call<Request = protocol::meta::ServiceRequest, Reply = T>,
+    {
+        match &self.route {
+            Route::Mount(channel, limit) => {
+                let channel = channel.clone();
+                ask_in_time(&self.path, *limit, move |_| channel.call(call))
+            }
+            Route::Key(link) => Ok(link.call(call).await?),
+        }
+    }
+
+    pub fn is_in_mount(&self) -> bool {
+        matches!(self.route, Route::Mount(..))
+    }
+
     /// A path below the directory, as one line of text.
     pub fn show(&self, below: &[u8]) -> String {
         let path = self.path.join(std::ffi::OsStr::from_bytes(below));
@@ -88,6 +108,7 @@ impl Vantage {
             path: channel.directory().into(),
             id: ROOT,
             stands_for_file: channel.stands_for_file(),
+            file: channel.file(),
             route: Route::Mount(channel, limit),
         })
     }
@@ -103,6 +124,12 @@ impl Vantage {
                 id = found.id;
             }
         }
-        Ok(Self { path, id, stands_for_file: last != id, route: Route::Key(link) })
+        Ok(Self {
+            path,
+            id,
+            stands_for_file: last != id,
+            file: Some(last).filter(|_| last != id),
+            route: Route::Key(link),
+        })
     }
 }

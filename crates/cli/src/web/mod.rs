@@ -1,7 +1,7 @@
 //! What a daemon serves over HTTP: its own metrics, the cluster's, and the status page.
 //!
-//! All of it is read-only, and none of it names a file. There is no authentication, so nothing listens
-//! unless `--http` says where; and however many ask, the metadata service is asked once a second at most.
+//! All of it is read-only, and none of it names a file or a job. There is no authentication, so nothing listens
+//! unless `--http` says where; and however many ask, the metadata service is asked each question once a second at most.
 
 mod cluster;
 mod metrics;
@@ -19,6 +19,7 @@ use hyper::{Method, Response, StatusCode};
 use hyper_util::rt::TokioIo;
 use protocol::cluster::GetStatus;
 use protocol::status::Status;
+use protocol::timelines::{Checkpoint, ListCheckpoints, MINOR_BYTES};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpListener;
 use tokio::sync::Mutex;
@@ -33,6 +34,10 @@ const MOST_REQUEST_BYTES: usize = 16 << 10;
 const CONNECTION_LIFE: Duration = Duration::from_secs(15);
 const STATUS_DEADLINE: Duration = Duration::from_secs(5);
 const STATUS_LIFE: Duration = Duration::from_secs(1);
+/// The page draws so many checkpoints, and so many nodes of each.
+const CHECKPOINTS_SHOWN: u32 = 12;
+const NODES_SHOWN: u32 = 256;
+const CHECKPOINTS_LIFE: Duration = Duration::from_secs(2);
 
 /// The flag that turns it on.
 #[derive(clap::Args)]
@@ -52,6 +57,7 @@ pub struct Site {
     own_metrics: Box<dyn Fn(&mut Metrics) + Send + Sync>,
     link: MetaLink,
     latest: Mutex<Option<Latest>>,
+    checkpoints: Mutex<Option<(Instant, String)>>,
 }
 
 impl Web {
@@ -117,7 +123,7 @@ async fn accept(listener: TcpListener, site: Arc<Site>) {
 impl Site {
     /// The site of a daemon that has no metrics of its own.
     pub fn new(link: MetaLink) -> Self {
-        Self { own_metrics: Box::new(|_| {}), link, latest: Mutex::default() }
+        Self { own_metrics: Box::new(|_| {}), link, latest: Mutex::default(), checkpoints: Mutex::default() }
     }
 
     /// Answers one request, or gives up on it.
@@ -144,6 +150,7 @@ impl Site {
                     status.as_ref().as_ref().map_or_else(admin::status::unreachable_json, admin::status_json);
                 document("application/json", json.to_string())
             }
+            "/checkpoints.json" => document("application/json", self.checkpoints().await),
             "/metrics" => {
                 let mut metrics = Metrics::of_this_process();
                 (self.own_metrics)(&mut metrics);
@@ -155,6 +162,25 @@ impl Site {
             }
             _ => refusal(StatusCode::NOT_FOUND),
         }
+    }
+
+    /// It is `null` if the metadata service does not answer.
+    async fn checkpoints(&self) -> String {
+        let mut latest = self.checkpoints.lock().await;
+        if let Some((_, json)) = latest.as_ref().filter(|(when, _)| when.elapsed() < CHECKPOINTS_LIFE) {
+            return json.clone();
+        }
+        let query = ListCheckpoints {
+            most: CHECKPOINTS_SHOWN,
+            most_nodes: NODES_SHOWN,
+            ..ListCheckpoints::default()
+        };
+        let public = |listed: Vec<Checkpoint>| {
+            let large = listed.iter().filter(|it| it.writes.total().bytes >= MINOR_BYTES);
+            Vec::from_iter(large.map(admin::explain::json::public))
+        };
+        let json = serde_json::json!(self.link.call(query).await.ok().map(public)).to_string();
+        latest.insert((Instant::now(), json)).1.clone()
     }
 
     async fn status(&self) -> Arc<Result<Status, MetaError>> {

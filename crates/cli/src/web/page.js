@@ -1,4 +1,4 @@
-// Draws status.json every two seconds. Text from the cluster is only ever inserted as text.
+// Draws status.json every two seconds, and checkpoints.json every five. Text from the cluster is only ever inserted as text.
 "use strict";
 
 const SVG = "http://www.w3.org/2000/svg";
@@ -108,6 +108,69 @@ function drawClients(clients) {
   byId("clients").replaceChildren(...clients.slice(0, 8).map(row));
 }
 
+const duration = (seconds) => (seconds < 1 ? `${(seconds * 1000).toFixed(0)} ms` : `${seconds.toFixed(1)} s`);
+const CAUSES = { disks: "none: the disks set the pace", network: "none: the network set the pace" };
+// The checkpoint that the reader has chosen, as JSON has no id for it. Until then it is the newest.
+let chosen = null;
+const identity = (checkpoint) => `${checkpoint.began} ${checkpoint.opened.half} ${checkpoint.nodes[0]?.name}`;
+
+// One bar for each node, the last at the bottom. Bars too thin for their names keep them as tooltips.
+function drawTimeline({ nodes, node_count, seconds }) {
+  const chart = byId("timeline");
+  const step = Math.max(2, Math.min(20, Math.floor(400 / nodes.length)));
+  const isLabelled = step >= 12;
+  const [left, right, bottom] = [isLabelled ? 170 : 20, chart.clientWidth - 4, nodes.length * step];
+  const x = (time) => left + (time / (seconds || 1)) * (right - left);
+  const grid = [0, 0.25, 0.5, 0.75, 1].flatMap((part) => [
+    shape("line", { x1: x(part * seconds), x2: x(part * seconds), y1: 0, y2: bottom + 4 }),
+    shape("text", { x: x(part * seconds), y: bottom + 16, "text-anchor": part < 1 ? "middle" : "end" }, duration(part * seconds)),
+  ]);
+  const bar = ({ name, began, opened, written, closed, starved }, index) => {
+    const [y, height] = [index * step, step > 4 ? step - 3 : step];
+    const piece = (kind, from, to, share = 1) =>
+      shape("rect", { class: kind, x: x(from), width: Math.max(0, x(to) - x(from)), y: y + height * (1 - share), height: height * share });
+    const group = shape("g", { class: "node" });
+    group.append(
+      shape("title", {}, `${name}\nopened at ${duration(opened)}, written at ${duration(written)}, closed at ${duration(closed)}\nstarved for ${duration(starved)}`),
+      piece("heal", began, Math.min(opened, written)),
+      piece("write", Math.min(opened, written), written),
+      piece("read", written, closed),
+      piece("starved", began, began + starved, 0.4),
+    );
+    if (isLabelled) group.append(shape("text", { x: left - 8, y: y + height - 3, "text-anchor": "end" }, name.slice(-26)));
+    return group;
+  };
+  chart.setAttribute("height", bottom + 20);
+  chart.replaceChildren(...grid, ...nodes.map(bar));
+  const sample = nodes.length < node_count ? `${nodes.length} of ${node_count}; ` : "";
+  byId("timeline-text").textContent = `${sample}the last was ${nodes.at(-1)?.name}`;
+}
+
+function drawCheckpoints(checkpoints) {
+  byId("recent").hidden = checkpoints.length === 0;
+  const shown = checkpoints.find((checkpoint) => identity(checkpoint) === chosen) ?? checkpoints[0];
+  const row = (checkpoint) => {
+    const { began, node_count, closed, seconds, cause, server } = checkpoint;
+    const why = [CAUSES[cause] ?? cause?.replace("_", " "), server].filter(Boolean).join(": ");
+    const figures = [node_count, bytes(checkpoint.bytes), ...[closed.half, closed.p90, closed.all].map(duration)];
+    const cells = [new Date(began).toLocaleString(), ...figures, rate(checkpoint.bytes / (seconds || 1)), why];
+    const element = make("tr", checkpoint === shown ? "chosen" : "", ...cells.map((text) => make("td", "", text)));
+    element.onclick = () => {
+      chosen = identity(checkpoint);
+      drawCheckpoints(checkpoints);
+    };
+    return element;
+  };
+  byId("checkpoints").replaceChildren(...checkpoints.map(row));
+  if (shown) drawTimeline(shown);
+}
+
+async function refreshCheckpoints() {
+  const checkpoints = await fetch("checkpoints.json").then((response) => response.json()).catch(() => null);
+  setTimeout(refreshCheckpoints, 5000);
+  if (checkpoints) drawCheckpoints(checkpoints);
+}
+
 function draw(status) {
   byId("health").textContent = byId("health").className = status.health;
   byId("findings").replaceChildren(...status.findings.map((finding) => make("li", "", finding)));
@@ -131,3 +194,4 @@ async function refresh() {
 }
 
 refresh();
+refreshCheckpoints();

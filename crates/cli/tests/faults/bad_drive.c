@@ -1,7 +1,7 @@
-// Preloaded into the daemons, to give their reads the faults that a loop device cannot.
+// Preloaded into the daemons, to give their reads and syncs the faults that a loop device cannot.
 //
 // DIR is given when this is compiled. A read fails with EIO if it touches a line "PATH START END" of DIR/unreadable.
-// A read of any file waits for as long as DIR/hung-PID exists.
+// A read of any file waits for as long as DIR/hung-PID exists. A sync takes a second longer if DIR/slow-PID exists.
 #define _GNU_SOURCE
 #include <dlfcn.h>
 #include <errno.h>
@@ -36,6 +36,14 @@ ssize_t pread64(int fd, void *buffer, size_t length, off64_t offset) {
         return -1;
     }
     return next(fd, buffer, length, offset);
+}
+
+int fdatasync(int fd) {
+    int (*next)(int) = dlsym(RTLD_NEXT, "fdatasync");
+    char flag[PATH_MAX];
+    snprintf(flag, sizeof flag, DIR "/slow-%d", getpid());
+    if (access(flag, F_OK) == 0) sleep(1);
+    return next(fd);
 }
 
 // Without io_uring, every read comes through pread64.

@@ -1,4 +1,4 @@
-//! Unreadable sectors and hung reads, injected beneath the daemons by `bad_drive.c`.
+//! Unreadable sectors, hung reads and slow syncs, injected beneath the daemons by `bad_drive.c`.
 
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
@@ -32,6 +32,11 @@ impl BadDrives {
     pub fn set_reads_hung(&self, pid: u32, hung: bool) -> Result<()> {
         let flag = self.0.path().join(format!("hung-{pid}"));
         Ok(if hung { fs::write(flag, "") } else { fs::remove_file(flag) }?)
+    }
+
+    /// Makes each sync by a process take a second.
+    pub fn slow_syncs(&self, pid: u32) -> Result<()> {
+        Ok(fs::write(self.0.path().join(format!("slow-{pid}")), "")?)
     }
 
     /// Every read of the 512-byte sectors that hold these offsets of these files fails, all from the same moment.

@@ -13,6 +13,7 @@ mod mounted {
     mod disks;
     mod doubts;
     mod endurance;
+    mod explain;
     mod fixed_bugs;
     mod full_disks;
     mod hung_disks;

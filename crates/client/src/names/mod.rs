@@ -26,6 +26,7 @@ use protocol::mounts::JobLoad;
 use protocol::namespace::{Answer, Attributes, Credentials, Place, Refusal, Request};
 use protocol::position::SignedPosition;
 use protocol::status::{GetSummary, Status};
+use protocol::timelines::Reported;
 use protocol::wire::Call;
 use protocol::{ClientId, FileId};
 use serde::de::DeserializeOwned;
@@ -149,8 +150,8 @@ impl Client {
         self.0.session.kill_holder.get_or_init(|| Box::new(kill));
     }
 
-    /// Gives a mount's client a way to learn what its jobs are doing. It asks each time that it renews its lease.
-    pub fn watch_jobs(&self, report: impl Fn() -> Vec<JobLoad> + Send + Sync + 'static) {
+    /// Gives a mount's client a way to learn what its jobs are doing, and which files they have closed. It asks each time that it renews its lease.
+    pub fn watch_jobs(&self, report: impl Fn() -> (Vec<JobLoad>, Vec<Reported>) + Send + Sync + 'static) {
         self.0.session.report_jobs.get_or_init(|| Box::new(report));
     }
 

@@ -168,15 +168,19 @@ impl Session {
         let renewal = self.state.lock().renewal(lease, *reclaimed);
         let (term, sent) = (renewal.term, Moment::now(&self.servers));
         self.name_cache.follow(Some((lease, term))).await;
-        let report = self.inode_leases.report(lease, term);
+        let (report, mount) = (self.inode_leases.report(lease, term), self.mount_report(term));
+        let last_timeline = mount.as_ref().and_then(|it| Some(it.timelines.last()?.serial));
         let reply = tokio::select! {
             biased;
-            reply = self.patient.call(RenewLease { report: report.clone(), mount: self.mount_report(), ..renewal }) => reply?,
+            reply = self.patient.call(RenewLease { report: report.clone(), mount, ..renewal }) => reply?,
             () = self.inode_leases.outgrow(&report) => return Ok(()),
         };
         match reply {
             Ok((position, recalls, revision)) => {
                 self.inode_leases.note_reply(&self.host, &report, recalls);
+                last_timeline
+                    .into_iter()
+                    .for_each(|serial| self.timelines.lock().note_delivered(term, serial));
                 *reclaimed = Some(term);
                 let state = &mut *self.state.lock();
                 self.note_stood(state, lease, position);

@@ -34,6 +34,7 @@ mod shared_calls;
 mod shared_truncates;
 mod spare_holds;
 mod stream;
+mod timeline_log;
 mod validity;
 mod write_back;
 mod writers;
@@ -97,6 +98,7 @@ pub(crate) struct Session {
     pub releases: OnceLock<flock_probe::AwaitReleases>,
     pub kill_holder: OnceLock<eviction::KillHolder>,
     pub report_jobs: OnceLock<mount::ReportJobs>,
+    timelines: Mutex<timeline_log::TimelineLog>,
     pub inode_leases: Arc<InodeLeases>,
     pub name_cache: NameCache,
     writer_turns: SharedCalls<writers::WriterKey, ()>,
@@ -263,6 +265,7 @@ impl Session {
             releases: OnceLock::new(),
             kill_holder: OnceLock::new(),
             report_jobs: OnceLock::new(),
+            timelines: Mutex::default(),
             inode_leases: Arc::default(),
             name_cache: NameCache::new(servers.host(), servers.options().trusts_clocks),
             read_cache: servers.options().read_cache.map(read_cache::ReadCache::new),

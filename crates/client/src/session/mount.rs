@@ -2,12 +2,13 @@
 //! See [`protocol::mounts`].
 
 use protocol::mounts::{AcknowledgeEviction, Introduce, JobLoad, MountReport};
-use protocol::namespace::{LeaseId, Refusal};
+use protocol::namespace::{LeaseId, Refusal, Term};
+use protocol::timelines::Reported;
 
 use super::Session;
 use crate::{MetaLink, Result};
 
-pub type ReportJobs = Box<dyn Fn() -> Vec<JobLoad> + Send + Sync>;
+pub type ReportJobs = Box<dyn Fn() -> (Vec<JobLoad>, Vec<Reported>) + Send + Sync>;
 
 impl Session {
     /// Ties a new lease to this mount. Until then an eviction would not wait for the lease, so it must not be used.
@@ -16,10 +17,15 @@ impl Session {
         if link.call(Introduce { lease, name }).await? { Ok(()) } else { Err(Refusal::Lapsed.into()) }
     }
 
-    pub(super) fn mount_report(&self) -> Option<MountReport> {
+    pub(super) fn mount_report(&self, term: Term) -> Option<MountReport> {
         self.servers.options().mount.as_ref()?;
-        let jobs = self.report_jobs.get().map(|report| report()).unwrap_or_default();
-        Some(MountReport { open_files: self.state.lock().files.len() as u64, jobs })
+        let (jobs, finished) = self.report_jobs.get().map(|report| report()).unwrap_or_default();
+        let timelines = {
+            let mut log = self.timelines.lock();
+            finished.into_iter().for_each(|timeline| log.push(timeline));
+            log.undelivered(term)
+        };
+        Some(MountReport { open_files: self.state.lock().files.len() as u64, jobs, timelines })
     }
 
     /// Gives up all that rests on the lease, and tells the service, which then need not wait for it to run out. Nothing may be

@@ -49,6 +49,16 @@ pub(crate) struct Account {
     transfers: Mutex<Transfers>,
 }
 
+impl Account {
+    pub(crate) fn uid(&self) -> u32 {
+        self.uid
+    }
+
+    pub(crate) fn job(&self) -> Job {
+        Job { id: self.job_id.lock().clone(), uid: self.uid }
+    }
+}
+
 impl Jobs {
     pub(crate) fn new(host: host::Host) -> Self {
         let (openers, active, sample) = Default::default();
@@ -102,8 +112,7 @@ impl Ledger {
             let is_open = Arc::strong_count(account) > 1;
             let transfers = std::mem::take(&mut *account.transfers.lock());
             if transfers != Transfers::default() {
-                *totals.entry(Job { id: account.job_id.lock().clone(), uid: account.uid }).or_default() +=
-                    transfers;
+                *totals.entry(account.job()).or_default() += transfers;
             }
             is_open
         });

@@ -403,6 +403,7 @@ impl Filesystem for Dispatcher {
         let (length, offset_is, admitted) = (bytes.len(), Offset::Chosen, None);
         let write = |file| Write {
             caller, file, offset, length, write_flags, open_flags, syncs, offset_is, placement, admitted, seen: None,
+            is_buffered: Arc::default(),
         };
         match self.volume.files.opens.get(file) {
             Ok(file) => self.answer_write(("write", node, request), reply, write(file), bytes),

@@ -124,6 +124,7 @@ impl Dispatcher {
         let (work, span) = (work(self.volume.clone(), caller), span(asked));
         let (volume, work, operation) = (self.volume.clone(), Box::pin(work), (asked.0, asked.1));
         let timer = stage_of(asked.0).map(timing::Stage::begin);
+        let timed = volume.timelines.time(asked.0, &caller, file_of(asked.1));
         Box::pin(async move {
             let _timer = timer;
             let work = volume
@@ -136,6 +137,7 @@ impl Dispatcher {
                 volume.client.while_watched(caller.liveness()).scope(caller.sign(work)),
             )
             .await;
+            drop(timed);
             reply.send(outcome);
         })
     }
@@ -149,8 +151,14 @@ impl Dispatcher {
         }
         let give_up = GiveUpOn::Signal(self.interrupts.listen(asked.2.request_id()));
         let (volume, caller) = (self.volume.clone(), Caller::of(asked.2));
+        let timed = volume.timelines.time(asked.0, &caller, file_of(asked.1));
+        // A process that only waits has its job looked up too.
+        if let Ok(file) = volume.files.opens.get(lock.file) {
+            volume.jobs.count(&file.account, caller.thread, Transfers::default());
+        }
         self.volume.client.host().detach(
             async move {
+                let _timed = timed;
                 reply.send(
                     unless(volume.client.identity().clone(), give_up, volume.set_lock(&caller, lock, true))
                         .await,
@@ -177,7 +185,7 @@ impl Dispatcher {
         let changed =
             end.map(|end| if placement == Placement::AtOffset { write.offset..end } else { 0..u64::MAX });
         let (offset, is_far, appended) = (write.offset, write.offset_is == Offset::Far, file);
-        let target = write.target();
+        let (target, timed) = (write.target(), write.time(placement));
         let conclude = move |outcome: std::result::Result<(), Errno>| {
             let outcome = outcome.and_then(|()| end.map_or(Ok(()), |_| volume.arm_bell()));
             // A failure is noted with its caller's system call, and a look at that can take a wait.
@@ -192,6 +200,7 @@ impl Dispatcher {
                 volume.files.settle_soon(caller.uid, node);
             }
             let has_drifted = placement != Placement::AtOffset && outcome.is_ok() && appended.drift.exists();
+            timed.into_iter().for_each(|timed| timed.end(&appended));
             let answer = move || {
                 drop(timer);
                 reply.send(outcome.map(|()| length))
@@ -241,6 +250,9 @@ impl Dispatcher {
         write.try_admit();
         let claimed = (end.is_some() && write.file.claims.ends_at(offset)).then(|| Box::new(write.clone()));
         let buffered = if claimed.is_some() { Ok(false) } else { self.volume.try_buffer(&write, bytes) };
+        if matches!(buffered, Ok(true)) {
+            write.note_buffered();
+        }
         if matches!(buffered, Ok(true))
             && let Some(room) = write.await_stream_room()
         {

@@ -21,6 +21,7 @@ use crate::kernel::deputies::Deputies;
 use crate::kernel::inodes::Opened;
 use crate::kernel::ledger::{self, LEDGER, Row};
 use crate::kernel::size::state::KernelSize;
+use crate::timelines::Recording;
 
 /// Each open file takes memory here and a row at the metadata service. A mapping keeps one open with no descriptor,
 /// so the kernel's limits do not bound them.
@@ -33,6 +34,8 @@ pub(crate) struct OpenFile {
     pub user: u32,
     pub opener: Option<Thread>,
     pub account: Arc<Account>,
+    /// If it is open for writing.
+    pub recording: Option<Arc<Recording>>,
     _slot: host::Charge,
     _row: Row,
     opened: Opened,
@@ -70,6 +73,7 @@ impl OpenFile {
             user: slot.user,
             opener: slot.opener,
             account,
+            recording: None,
             _slot: slot.permit,
             _row: LEDGER.list(opened.node.0, ledger::Use::Open),
             opened,

@@ -1,9 +1,11 @@
 //! A write, as the kernel has sent it.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use client::Buffering;
 use fuser::{Errno, OpenFlags, WriteFlags};
+use protocol::timelines::{Activity, Synchronous};
 use tokio::sync::OnceCell;
 
 use crate::caller::last_request::Caller;
@@ -12,6 +14,7 @@ use crate::failed_writes::Target;
 use crate::failure::Result;
 use crate::kernel::open_files::{OpenFile, Pieces, has};
 use crate::kernel::size::state::Offset;
+use crate::timelines::Timed;
 
 /// Where a write's bytes go.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -40,6 +43,25 @@ pub(crate) struct Write {
     pub admitted: Option<Arc<client::Admitted>>,
     /// See [`Self::call`].
     pub seen: Option<Arc<OnceCell<Option<Call>>>>,
+    /// Whether a buffer has taken it.
+    pub is_buffered: Arc<AtomicBool>,
+}
+
+/// A write's place in its file's timeline.
+pub(crate) struct TimedWrite {
+    timed: Timed,
+    length: u64,
+    /// Why it is synchronous, unless it turns out to be buffered.
+    reason: Option<Synchronous>,
+    is_buffered: Arc<AtomicBool>,
+}
+
+impl TimedWrite {
+    pub(crate) fn end(self, file: &OpenFile) {
+        let reason = self.reason.filter(|_| !self.is_buffered.load(Relaxed));
+        let overwritten = reason.map_or(0, |_| file.handle.file().take_overwritten());
+        self.timed.end_writes(&file.account, (1, self.length), reason, overwritten);
+    }
 }
 
 impl Write {
@@ -50,6 +72,27 @@ impl Write {
         let target =
             if appends { Target::End(length) } else { Target::Range(self.offset..self.offset + length) };
         (!self.is_of_mapped_pages()).then_some(target)
+    }
+
+    /// Begins to time it for `stripeline explain`.
+    pub(crate) fn time(&self, placement: Placement) -> Option<TimedWrite> {
+        let timed = self.file.recording.clone()?.begin(Activity::Write);
+        let reason = match () {
+            () if self.may_buffer() => None,
+            () if self.is_of_mapped_pages() => Some(Synchronous::Mapped),
+            () if self.syncs => Some(Synchronous::SyncFlag),
+            () if has(self.open_flags, libc::O_DIRECT) => Some(Synchronous::DirectFlag),
+            () if placement == Placement::AtEnd || has(self.open_flags, libc::O_APPEND) => {
+                Some(Synchronous::Append)
+            }
+            () if !self.may_stream() => Some(Synchronous::Setting),
+            () => Some(Synchronous::Scattered),
+        };
+        Some(TimedWrite { timed, length: self.length as u64, reason, is_buffered: self.is_buffered.clone() })
+    }
+
+    pub(crate) fn note_buffered(&self) {
+        self.is_buffered.store(true, Relaxed);
     }
 
     /// The memory that it will hold until it is answered.

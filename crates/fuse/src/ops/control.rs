@@ -51,6 +51,13 @@ impl Volume {
                 }
                 wire::encode(&client.ask(call).await?)
             }
+            Request::ListCheckpoints(mut query) => {
+                let uid = client.credentials().uid;
+                if uid != protocol::users::ROOT || top() != ROOT {
+                    query.uid = Some(uid);
+                }
+                wire::encode(&client.meta().call(query).await?)
+            }
             Request::GetQuotas(_) => wire::encode(&client.ask(GetQuotas(directory)).await?),
             Request::ListQuotas(call) => wire::encode(&client.ask(ListQuotas { directory, ..call }).await?),
             Request::GetUsage(call) => wire::encode(&client.ask(GetUsage { directory, ..call }).await?),

@@ -108,6 +108,7 @@ impl Volume {
                 Intent::Plain if may_buffer => return Ok(handle.write_all(write.offset, &bytes).await?),
                 Intent::Plain if write.may_stream() && handle.stream(write.offset, &bytes).await? => {
                     drop(bytes);
+                    write.note_buffered();
                     OptionFuture::from(write.await_stream_room()).await;
                     return Ok(());
                 }

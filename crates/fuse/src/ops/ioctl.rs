@@ -8,6 +8,7 @@ use std::sync::atomic::Ordering;
 use fuser::{Errno, FileHandle, INodeNo, IoctlFlags};
 use layout::MAX_FILE_SIZE;
 use protocol::guest::{self, AfterAppend, LARGE_BUFFER, Question, Right, Told, Transfer};
+use protocol::timelines::{Activity, Synchronous};
 use protocol::{Group, GroupId, wire};
 use transport::Credential;
 
@@ -169,6 +170,15 @@ impl Volume {
             Question::ReadsAhead => return Err(Errno::EOPNOTSUPP.into()),
             Question::Transferred(transfers) => {
                 self.jobs.count(&file.account, caller.thread, transfers);
+                if let Some(recording) = file.recording.clone().filter(|_| transfers.write_bytes > 0) {
+                    let writes = (transfers.writes, transfers.write_bytes);
+                    recording.begin(Activity::Write).end_writes(
+                        &file.account,
+                        writes,
+                        Some(Synchronous::Bypassed),
+                        0,
+                    );
+                }
                 Told::Noted
             }
             Question::Propose(shift) => {

@@ -2,7 +2,7 @@
 
 use std::mem::ManuallyDrop;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use client::Handle;
 use client::namespace::{Access, Attributes, OpenOptions, Permissions};
@@ -46,6 +46,7 @@ impl Volume {
         node: INodeNo,
         flags: OpenFlags,
     ) -> Result<FileHandle> {
+        let began = self.timelines.begin_open(caller);
         self.client.servers().in_time(self.files.mappings.outlast_withdrawals(node).map(Ok)).await?;
         if flags.acc_mode() == OpenAccMode::O_RDWR
             && !caller.is_ours()
@@ -82,14 +83,21 @@ impl Volume {
             self.trails.leave(caller, Step::OpenedTruncated);
         }
         self.note_access(caller, file, flags).await;
-        let file = OpenFile::new(slot, self.jobs.account(caller), handle, (inode, running), flags);
+        let mut file = OpenFile::new(slot, self.jobs.account(caller), handle, (inode, running), flags);
         self.files.prepare_size(caller, &file, flags).await;
+        self.begin_recording(caller, &mut file, began);
         let unanswered = Unanswered { volume: self, node, file: self.files.opens.insert(file) };
         self.files.follow_if_blind(node).await;
         if flags.acc_mode() != OpenAccMode::O_RDONLY && !has(flags, libc::O_APPEND | libc::O_TRUNC) {
             Box::pin(self.files.rule_out_sizes_before_open(caller.uid, node)).await;
         }
         Ok(ManuallyDrop::new(unanswered).file)
+    }
+
+    fn begin_recording(&self, caller: &Caller, file: &mut OpenFile, began: Instant) {
+        if file.allows(Right::Write) && !caller.is_ours() {
+            file.recording = Some(self.timelines.end_open(began, &file.account, file.handle.id()));
+        }
     }
 
     /// For an open file's last close.
@@ -153,7 +161,7 @@ impl Volume {
         permissions: Permissions,
         flags: OpenFlags,
     ) -> Result<(Found, FileHandle)> {
-        let slot = self.files.opens.reserve(caller)?;
+        let (began, slot) = (self.timelines.begin_open(caller), self.files.opens.reserve(caller)?);
         let (client, exclusive) = (self.client_for(caller), has(flags, libc::O_EXCL));
         let options = OpenOptions { exclusive, access: access(flags), ..OpenOptions::default() };
         let is_core = is_core_dump(caller, flags).await;
@@ -179,9 +187,10 @@ impl Volume {
         self.trails.leave(caller, Step::Created(node));
         let inode = self.files.inodes.open(node, flags.acc_mode() != OpenAccMode::O_RDONLY);
         self.files.inodes.if_open(node, |open| open.as_created = Some(attributes));
-        let file = OpenFile::new(slot, self.jobs.account(caller), created.handle, (inode, None), flags);
+        let mut file = OpenFile::new(slot, self.jobs.account(caller), created.handle, (inode, None), flags);
         // The kernel takes this reply's size, and does not truncate.
         self.files.prepare_size(caller, &file, OpenFlags(flags.0 & !libc::O_TRUNC)).await;
+        self.begin_recording(caller, &mut file, began);
         let file = self.files.opens.insert(file);
         if is_core {
             // Its writes come from no system call, so only a far size shows that they are not appends.

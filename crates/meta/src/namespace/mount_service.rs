@@ -13,6 +13,7 @@ use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use protocol::mounts::{Eviction, EvictionStep, Introduce, JobLoad, MountReport, MountStatus, Transfers};
 use protocol::namespace::LeaseId;
+use protocol::timelines::{Checkpoint, ListCheckpoints};
 use protocol::{ClientId, Timestamp};
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, timeout};
@@ -20,6 +21,7 @@ use tokio::time::{Instant, sleep, timeout};
 use super::leases::LAPSE_SECONDS;
 use super::mounts::{self, Command};
 use super::{Service, holds, layout_of};
+use crate::checkpoints::Checkpoints;
 use crate::{Leader, NotLeader, cluster};
 
 /// A mount whose lease has lapsed stays listed for this long, so that it can be evicted before it wakes.
@@ -31,6 +33,9 @@ const MAX_JOBS_LISTED: usize = 4096;
 /// How long an `Evict` is held, and how often whoever waits for a step of an eviction looks at the tables.
 const EVICT_HOLD: Duration = Duration::from_millis(500);
 const POLL: Duration = Duration::from_millis(50);
+/// After a search of the checkpoints, the next waits this many times as long as that one took. So users who ask in a loop get
+/// only a twentieth of a core.
+const SEARCH_REST_FACTOR: u32 = 19;
 
 pub struct Mounts {
     leader: Leader,
@@ -38,6 +43,9 @@ pub struct Mounts {
     /// Every mount that is listed or evicted. It is taken before the tables, never after.
     known: Mutex<BTreeMap<ClientId, Known>>,
     eviction_due: Notify,
+    checkpoints: Mutex<Checkpoints>,
+    /// When the next search of those may begin.
+    next_search: tokio::sync::Mutex<Instant>,
 }
 
 #[derive(Default)]
@@ -46,6 +54,8 @@ struct Known {
     is_evicted: watch::Sender<bool>,
     step: EvictionStep,
     report: Option<(Instant, MountReport)>,
+    /// The serial of its last timeline.
+    last_timeline: u64,
 }
 
 impl Mounts {
@@ -55,7 +65,14 @@ impl Mounts {
         for id in leader.peek(mounts::evicted)? {
             known.entry(id).or_default().is_evicted.send_replace(true);
         }
-        Ok(Arc::new(Self { leader, cluster, known: Mutex::new(known), eviction_due: Notify::new() }))
+        Ok(Arc::new(Self {
+            leader,
+            cluster,
+            known: Mutex::new(known),
+            eviction_due: Notify::new(),
+            checkpoints: Mutex::default(),
+            next_search: Instant::now().into(),
+        }))
     }
 
     /// Resolves if this client is evicted, now or later. Its eviction is not complete until this future has been dropped.
@@ -79,8 +96,33 @@ impl Mounts {
         self.leader.propose_then(None, command, move |_| _ = mounts.known.lock().entry(id).or_default()).await
     }
 
-    pub fn note_report(&self, id: ClientId, report: MountReport) {
-        self.known.lock().entry(id).and_modify(|known| known.report = Some((Instant::now(), report)));
+    pub fn note_report(&self, id: ClientId, mut report: MountReport) {
+        let mut timelines = std::mem::take(&mut report.timelines);
+        {
+            let mut known = self.known.lock();
+            let Some(known) = known.get_mut(&id) else { return };
+            known.report = Some((Instant::now(), report));
+            timelines.retain(|timeline| timeline.serial > known.last_timeline);
+            known.last_timeline = timelines.last().map_or(known.last_timeline, |last| last.serial);
+        }
+        timelines.into_iter().for_each(|timeline| self.checkpoints.lock().note(id, timeline));
+    }
+
+    pub async fn checkpoints(&self, query: &ListCheckpoints) -> Result<Vec<Checkpoint>, NotLeader> {
+        let mut next_search = self.next_search.lock().await;
+        tokio::time::sleep_until(*next_search).await;
+        let began = Instant::now();
+        let mut listed = self.checkpoints.lock().list(query);
+        let mut hosts = BTreeMap::new();
+        for node in listed.iter_mut().flat_map(|checkpoint| &mut checkpoint.nodes) {
+            if !hosts.contains_key(&node.mount) {
+                let mount = self.leader.peek(|tables| mounts::get(tables, node.mount))?;
+                hosts.insert(node.mount, mount.map(|mount| mount.name.host).unwrap_or_default());
+            }
+            node.host = hosts[&node.mount].clone();
+        }
+        *next_search = Instant::now() + began.elapsed() * SEARCH_REST_FACTOR;
+        Ok(listed)
     }
 
     pub async fn list(&self, namespace: &Service) -> Result<Vec<MountStatus>, NotLeader> {
@@ -176,6 +218,7 @@ impl Mounts {
                 }
             }
             self.forget_unlisted()?;
+            self.checkpoints.lock().forget_old(self.leader.now());
             tokio::select! {
                 biased;
                 Some(completed) = completions.next() => completed?,
@@ -240,6 +283,6 @@ impl Mounts {
     }
 
     fn time_since(&self, then: Timestamp) -> Duration {
-        Duration::from_nanos(self.leader.now().0.saturating_sub(then.0))
+        self.leader.now().since(then)
     }
 }

@@ -5,7 +5,7 @@ mod hazards;
 mod maintenance;
 mod mistakes;
 mod resizing;
-mod watching;
+pub mod watching;
 
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
 

@@ -9,7 +9,7 @@ use super::{OLD_CHECKPOINT, await_status, row, servers, under_load, with_grace};
 use crate::fixture::{Kept, Running, command, json, launch};
 
 /// Starts a daemon that serves HTTP, in place of the harness's, and gives the address.
-fn restart_with_http(cluster: &Cluster, node: Node) -> (Running, String) {
+pub fn restart_with_http(cluster: &Cluster, node: Node) -> (Running, String) {
     let listen = cluster.address(node);
     let host = listen.rsplit_once(':').unwrap().0;
     let http = TcpListener::bind((host, 0)).unwrap().local_addr().unwrap().to_string();
@@ -22,12 +22,29 @@ fn restart_with_http(cluster: &Cluster, node: Node) -> (Running, String) {
     (daemon, http)
 }
 
-fn request(address: &str, line: &str) -> String {
+pub fn request(address: &str, line: &str) -> String {
     let mut stream = TcpStream::connect(address).unwrap();
     write!(stream, "{line} HTTP/1.1\r\nHost: {address}\r\n\r\n").unwrap();
     let mut response = String::new();
     stream.read_to_string(&mut response).unwrap();
     response
+}
+
+/// The status page, once a browser has drawn it.
+pub fn browse(cluster: &Cluster, http: &str) -> String {
+    let mut browser = Command::new("chromium");
+    browser.args([
+        "--headless",
+        "--no-sandbox",
+        "--disable-gpu",
+        "--disable-background-networking",
+        "--dump-dom",
+    ]);
+    browser.args([
+        "--virtual-time-budget=1000",
+        &format!("--user-data-dir={}/browser", cluster.dir().display()),
+    ]);
+    String::from_utf8(browser.arg(format!("http://{http}/")).output().unwrap().stdout).unwrap()
 }
 
 /// The value of the first sample whose name and labels start so.
@@ -132,20 +149,7 @@ fn a_browser_shows_the_health_and_the_server_that_is_down() {
     let (_store, http) = restart_with_http(&cluster, Node::Store(4));
     cluster.kill(Node::Store(3)).unwrap();
 
-    let mut browser = Command::new("chromium");
-    browser.args([
-        "--headless",
-        "--no-sandbox",
-        "--disable-gpu",
-        "--disable-background-networking",
-        "--dump-dom",
-    ]);
-    browser.args([
-        "--virtual-time-budget=1000",
-        &format!("--user-data-dir={}/browser", cluster.dir().display()),
-    ]);
-    let page = String::from_utf8(browser.arg(format!("http://{http}/")).output().unwrap().stdout).unwrap();
-
+    let page = browse(&cluster, &http);
     assert!(page.contains("<title>Stripeline: degraded</title>"), "{page}");
     assert!(page.contains(&format!("({}) has not answered", cluster.address(Node::Store(3)))), "{page}");
     assert_eq!(

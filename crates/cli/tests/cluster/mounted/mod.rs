@@ -12,6 +12,7 @@ mod contended_renames;
 mod crowds;
 mod directory_locks;
 mod endings;
+mod explain;
 mod file_leases;
 mod gate;
 mod growth;

@@ -1,0 +1,50 @@
+# Explaining a past checkpoint
+
+## The problem
+
+One starved node made a checkpoint 10 to 14 times slower while health stayed ok. `top` showed the servers' 0.7 ms a write, while calls took up to 1.2 s, and ten seconds after the job no tool knew of it.
+The histograms of stages are for a whole process, so they cannot say which job, file or node.
+
+## Options
+
+Only the last of each table was built.
+
+| how the times reach the leader | verdict |
+|---|---|
+| In `CloseAndReport` | That is a Raft command, so every voter would store them, or the leader would have to cut them out. A spare hold also delays it. |
+| A request of their own after each close | 1,024 more requests at the leader's busiest moment, and one for each burst of small files. |
+| **In the lease's renewal, beside `top`'s figures** | No new message and no commit. They are up to 3 s late, so the command waits that long, and an unmount can lose the last. |
+
+| how they outlive a leader | verdict |
+|---|---|
+| In Raft | A week of 1,024 nodes is 500,000 rows of no value to the file system. |
+| In a file on the leader | The next leader is another machine. |
+| **Each mount keeps its last 512, and sends them to a new leader** | No disk format. A restart of everything loses them. |
+
+| how to tell a starved mount | verdict |
+|---|---|
+| The calls' times | A stopped mount does not see a call begin. In the staged run, the starved node's writes took 1.5 s of 4.4. |
+| `/proc/pressure/cpu`, or `schedstat` | Neither counts a stop signal or stolen time, and the first is often off. |
+| **How late a 20 ms timer wakes** | One rule for all of those. It runs only while files are written, and for 2 s more. |
+
+| how to tell a disk from a link | verdict |
+|---|---|
+| The servers' own history in `status` | Twenty minutes, and nothing of one client's link. |
+| **Two numbers in each acknowledgement: the server's time, and its disk's** | At most 10 bytes more in a reply that exists anyway. The rest of the round trip is the way. |
+
+Times are summed for each mount and server, not for each file, because a fragment's reply does not know its descriptor. A timeline takes the difference between two copies of those sums. An open shares the last copy, so a small file does no work for each server.
+
+A node's ranks overlap, so the sum of their calls' times can be 16 times the checkpoint's. Calls that are under way therefore share each instant, and a node's parts add up to its span.
+
+The rules that name a cause run in the command. The leader only joins and thins timelines.
+
+## Wrong guesses
+
+- **We counted a fragment's time when it was answered.** A disk with syncs of a second then answered nothing before the close, and was not named at all. The time now counts as it passes.
+- **We charged a slow server only with the time in writes and syncs.** Beside a link of 40 Mbit/s the last node spent 1.4 s of 2.3 in its open, and `slow open` came first. Opens ask the servers too.
+- **We ignored the time after a node's last write,** so that a barrier before the close would blame nobody. A program that kept its file open for 2 s was then told that its open of 50 ms was the cause. That time now counts for the last node.
+
+## The status page
+
+It has no password, and no user may read another's reports. So it has no user, job, file or call sizes. It does have host names, which the table of busiest clients already gives as addresses, since an administrator needs those.
+Someone who can read the scheduler's queue can therefore match a row to a job.
