@@ -50,7 +50,8 @@ The release is only a hint. The mount buffers once it has seen its own `syncfs` 
 ## Tests
 
 `cli/tests/cluster/mounted/old_syncs.rs` runs on a new kernel, with the hidden flag `--old-syncfs`, under which the mount refuses the kernel's request. Three of its tests fail if the mount does not dirty the device, fails only the bell's write, or trusts the bell untried.
-`testing/old-kernel` buffers a write with the guest's network down, and checks both calls and a loss. It passed on 6.1 and 6.12, and on 6.12 those three checks fail without their rules. The mount itself was not run on 5.10, or on Red Hat's 5.14.
+`testing/old-kernel` buffers a write with the guest's network down, and checks both calls and a loss. It passed on 6.1 and 6.12, and on 6.12 those three checks fail without their rules. It also passes on 5.10, where it checks that both calls save a stream that is written behind. With the call left out, the other mount's read gives `EIO`, so the stream really was in memory.
+A guest that seemed to hang on 5.10 was waiting for a program that it lacked, because the binary had been copied under another name. The mount was not run on Red Hat's 5.14.
 
 ## Costs
 

@@ -2,6 +2,7 @@
 //
 //   checks HERE THERE PID           HERE and THERE are two mounts of one cluster, and PID is the daemon of HERE
 //   checks HERE THERE PID syncfs    HERE is --buffered, and is killed after syncfs (or sync)
+//   checks HERE THERE PID stream-syncfs    the same for write-behind (or stream-sync)
 //   checks HERE THERE PID loss      HERE is --buffered, and loses a write
 //   checks PATH                     succeeds if PATH has an ACL, and unlike getfacl calls no stat first
 //
@@ -377,6 +378,21 @@ static void survives(int by_syncfs) {
 static void syncfs_saves_buffers(void) { survives(1); }
 static void sync_saves_buffers(void) { survives(0); }
 
+// The last megabyte of a stream is only in the mount's memory for 2 s after its last write.
+static void stream_survives(int by_syncfs) {
+    const int call = 8192, calls = 128;
+    int file = opened(here_path, O_WRONLY | O_CREAT);
+    for (int nth = 0; nth < calls; nth++) fill(file, 's', call, nth * call);
+    if (by_syncfs) IS(syncfs(file), 0);
+    else sync();
+    IS(kill(here_daemon, SIGKILL), 0);
+    IS(pread(opened(there_path, O_RDONLY), bytes, call + 1, (calls - 1) * call), call);
+    IS(bytes[call - 1], 's');
+}
+
+static void syncfs_saves_a_stream(void) { stream_survives(1); }
+static void sync_saves_a_stream(void) { stream_survives(0); }
+
 // The mount has a short deadline. Four processes then call at once, and none may succeed.
 static void syncfs_reports_a_loss(void) {
     int file = opened(here_path, O_WRONLY | O_CREAT), status;
@@ -423,6 +439,8 @@ int main(int count, char **words) {
     umask(0);
     here_daemon = atoi(words[3]);
     if (count > 4 && !strcmp(words[4], "loss")) return FAILS(syncfs_reports_a_loss);
+    if (count > 4 && !strcmp(words[4], "stream-syncfs")) return FAILS(syncfs_saves_a_stream);
+    if (count > 4 && !strcmp(words[4], "stream-sync")) return FAILS(sync_saves_a_stream);
     if (count > 4) return strcmp(words[4], "sync") ? FAILS(syncfs_saves_buffers) : FAILS(sync_saves_buffers);
 
     int failures = FAILS(plain_calls);

@@ -10,7 +10,7 @@ start() {
     stripeline mount "/$name" "$@" 2>"/$name.log" &
     daemon=$!
     until grep -q 'mounted on' "/$name.log"; do
-        ! grep ^error "/$name.log" || exit 1
+        [ -e "/proc/$daemon/exe" ] || { cat "/$name.log" && exit 1; }
         sleep 1
     done
 }
@@ -22,6 +22,12 @@ checks /a /b "$first" || failed=1
 
 for call in syncfs sync; do
     start "$call" --buffered
+    checks "/$call" /b "$daemon" "$call" || failed=1
+    umount -l "/$call"
+done
+
+for call in stream-syncfs stream-sync; do
+    start "$call"
     checks "/$call" /b "$daemon" "$call" || failed=1
     umount -l "/$call"
 done
