@@ -299,3 +299,11 @@ The three seeds without relays, and the verdict, are unchanged. Nobody else has 
 | The tests of how many spare seats a cluster gets | Each number needs one more domain. | [That rule changed](placing-spare-seats.md#how-many). |
 | The reconciler's unit tests | The fixture says that it wants no further spare seats. | It names its code, and `format --code` does the same. |
 | FC8's scene | It also fails unless health returns. | It had accepted a move that stood still, if `status` named the lack of room. |
+
+## A live node keeps its buffers
+
+| change | why |
+|---|---|
+| `a_flush_that_fails_…` and `a_rerun_ends_the_claims_that_a_live_node_…` fill the disks for longer than the deadline, and no longer cut the holder off | A cut no longer fails a flush. What they demand after the failure is the same. |
+| The tests of sieving declare their descriptors to be an MPI rank's | Others now get `EIO`, which the first of them also demands. |
+| The simulator's drawn plans have changed, and with them the storms of the tests of requeues, the trash and quotas | They draw the shipped defaults in half of their seeds. Rules with no staged trouble are sabotaged on synchronous clients with narrow codes. |

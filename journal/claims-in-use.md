@@ -38,6 +38,37 @@ A single row says that some client has ever written behind. Without it, a cluste
 **Our mistake.** We took "the size is known" for "every writer has reported". But a truncate makes the size known again, whatever is lost below it, and a rerun's `ftruncate(total)` does just that.
 Independent testing, by a model, renamed such a file. A truncate that does not empty the file now leaves a mark if the size was unknown before it.
 
+## A directory's rename
+
+**The problem.** Many programs write `ckpt.tmp/` and rename the directory. That published a file with a lost claim, because only the moved inode was checked.
+
+| Option | Verdict |
+|---|---|
+| The client walks the tree | `mv` of a million files would read them all, and the mover may have no right to list them. |
+| A count of unreported writers in each directory | Every open for writing would change a row in each ancestor, on the leader. |
+| The service walks the tree, if that is small | Exact and cheap for a checkpoint of a few files. It is no answer for 16,384. |
+| The service traces each file that has a writer up to the root | It costs as much for an empty directory as for any, and grows with the cluster's open files. |
+| **The first for up to 256 entries, and otherwise the second, in pages of 256** | Chosen. No request does more than that. If the first page is the last and is empty, the rename costs no second request. |
+
+The files whose writer had ended with no report could not be listed, since all that showed it was a missing row. So the mark that a truncate used to leave is now made at the writer's end, which also makes it independent of truncates.
+We did not time a rename. These limits remain:
+
+- A file keeps its mark until it is emptied or deleted, so each rename of its directory surveys it again, even after a sound rerun.
+- A writer that a restore has forgotten is not found. A file's own rename still finds its claims.
+- In a large tree, only a file's first 16 names are traced.
+
+## A live node keeps its buffers
+
+**The problem.** A flush had the deadline of a call. So an outage of five minutes lost returned writes on every node, though none had died, and so did disks that another program filled for 12 s. Independent testing, by a model, found both.
+
+| Option | Verdict |
+|---|---|
+| Drop the buffer once a call has waited for it in vain, as Linux does after a failed `fsync` | A periodic `sync` on the node would then lose a job's writes. |
+| **The flush has no deadline, and the calls that wait for it have** | Chosen. A late flush is as safe as a paused holder's, since its version is fixed and a fence refuses it. The streams' memory is bounded as before, and other writes go through when it is used up. |
+| The same on full servers | A stream keeps its file open, so `rm` of the file that filled the disks would free nothing, for good. There the flush still ends at the deadline, and waiting calls get `ENOSPC` at each refusal. |
+
+A client that ends waits for one deadline, and then gives its flushes up and reports the loss. A waiting call gets at least 4.7 s, whatever its deadline, because a stream's end may have to outwait a silent reader.
+
 ## The holder forgets its own losses
 
 A failed flush used to go into the list of lost ranges that [permits](permits.md) need. Independent testing cut a node off, reran its job elsewhere and brought the node back: it could not read the sound file, and would not have until someone emptied it.
@@ -50,6 +81,7 @@ The servers know which bytes are lost, so the node now only fails the descriptor
 | A live node failed a flush, and closed the file. Nobody had lapsed, so no token rose, and no rerun was a successor. | The first 600 random seeds, once | The node reports it, and the next lone writer is fenced as after a death. |
 | Data sieving reads under a write lock before it writes. | Known | Lost bytes are zeros to that read. We could have released them instead, but then a program that only locks and reads would erase the evidence for everybody. |
 | Any covering write lock gave zeros, so a database that locks the whole file and reads got a wrong answer. | Independent testing, by a model | The lock must not run to the end of the file, and `fsync` and `close` fail while any of them is still lost. A program that locks each record, and only reads, still gets the zeros before that error. We tried a lock on exactly the read's bytes, and Open MPI's ROMIO then got `EIO`. |
+| That was still a wrong answer for a database, whose calls are exactly those of a sieve: lock, read, change, write, unlock. If it wrote the record back, no error followed at all. | The same | No rule about calls can tell the two apart, so the mount asks who calls. Only an MPI rank gets zeros, by its launcher's variables, and its unlock now fails too. A short read instead of zeros was no way out: a sieve would write its buffer's old contents over the sound bytes that follow. |
 | Each `fsync` looked at 17 chunks one after the other, which missed a short deadline on a slow network. | A random seed | It looks at them all at once. |
 | Sieving met the lost claims one after the other, and waited 4 s for each: 56 s for 192 MiB. | Real MPI-IO | A fence recalls every earlier claim, so the 4 s count from the rerun's open. |
 
@@ -115,12 +147,15 @@ Our first workload buffered 15 writes a seed, and only 8 seeds in 600 ended with
 
 A staged scene catches each. We have not yet counted how often drawn seeds do.
 
-**Plain runs of the simulator do not write behind yet.** In the last trial, 5 of about 100 such seeds failed, though the checker rejected no answer in any run:
+Plain runs draw write-behind, the read cache and spare seats in half of the seeds each. An earlier trial had failed in 5 of about 100 seeds with write-behind, though the checker rejected no answer:
 
 | Failure | State |
 |---|---|
-| With a deadline of 2 s, an open timed out beside a paused holder, whose session lasts 2.2 s. A read timed out too, and was not examined. | The rules allow the first, and the judge now does. |
-| With that deadline, a call failed in the calm, in two seeds. | Not examined. An earlier one like them was the slow `fsync` above. |
-| With the shipped deadline, a write failed with "another node changed byte 24 while this one was stopped", on a node that no fault had touched. | Open. We suspect that faults of the servers ended its sessions, which it cannot tell from a freeze. |
+| With a deadline of 2 s, an open timed out beside a paused holder, whose session lasts 2.2 s. | The rules allow it, and the judge does. |
+| With that deadline, a call failed in the calm, in two seeds. | Not seen again. An earlier one like them was the slow `fsync` above. |
+| A stalled node's create of an existing name failed with "the file was deleted", and an open took 23 s. | Both seeds pass on later code, which runs them differently. A create now tries the name again if it finds its file buried. |
+| A write failed with "another node changed byte 24 while this one was stopped", on a node that no fault had touched. | No later seed met it, but a staged test did: see below. |
 
-In another run, a stalled node's create of an existing name failed with "the file was deleted" (seed 5 at 6+2+3). That is open too.
+A holder that does not trust its clock needs a renewal after its last write, to prove that it was not frozen. A new epoch refused that renewal at every member at once. So a member now says, when the holder gives the session back, whether that had stood until then.
+We first counted the refusal itself as proof. A staged test showed that this leaves out the writes that were accepted while the refusal was on its way.
+If the servers die instead, nothing can tell "write, outage, rival" from "rival during a freeze, outage, write". There the error stays.

@@ -129,7 +129,7 @@ Programs that create with HDF5 or netCDF truncate or replace the file, and so ne
 
 - **If a successor writes up to or into a run of lost bytes, stops there and syncs, the rest of that stream's lost bytes become a hole.** They may have held writes that had returned. That takes a second failure, or a rerun that writes less.
   The file is then what the rerun would have left if the first run had never written those bytes. It is narrower still if a killed program's close releases nothing, which the model also allows.
-- A successor's read under a write lock gives zeros for lost bytes. The code [narrows that](claims-in-use.md#a-rerun) to a lock on a bounded range, and fails the sync unless the bytes were written back.
+- A successor's read under a write lock gives zeros for lost bytes. The code [narrows that](claims-in-use.md#a-rerun) to an MPI rank's lock on a bounded range, and fails the unlock unless the bytes were written back.
 - A size that included a silent holder's claim can shrink with no truncate, by bytes that nobody could read.
 - Until a rerun, a hole or an end that a dead holder had claimed gives `EIO`, even in a file that was synced earlier.
 
@@ -153,7 +153,7 @@ The other opens beside a live writer, so that nobody is fenced and it is no succ
 | 10. A paused node stalls healthy ranks. | For 2.2 s, on its claimed bytes only. Nobody fences it. |
 | 11. Two flushes deadlock on partial grants. | A flush recalls no claim, and waits for none. |
 | 12. The buffer needs the metadata service to send. | Neither the right to buffer nor a flush does. |
-| 13. Renames do not fail. | A file's do. Renaming its directory, writing a marker, or deleting the old checkpoint still gets through on another node. |
+| 13. Renames do not fail. | A file's do, and [a directory's](claims-in-use.md#a-directorys-rename). Writing a marker, or deleting the old checkpoint still gets through on another node. |
 
 ## Wrong guesses
 

@@ -23,8 +23,8 @@ Three first guesses were too strict, and the manual allows what they flagged:
 | 2 | After a writer's death, any truncate that left the lost run in place, even to the same size, let a rename or link publish the file. Reads still gave `EIO`. | The check, in four runs, then by hand | A fix passed the nine cases by hand, and two one-minute runs of the check. |
 | 3 | `fsync` of a writable descriptor that had not written hid a loss. | By hand | Fixed on a node that has not written the file. On one that has, only a read-only descriptor reports the loss, and the judge follows that. |
 | 4 | A mount without `--write-behind` renamed, linked and synced a file with a loss. | By hand | Changed; one run of the check with such a mount passed |
-| 5 | If the servers are away for longer than `--deadline`, a live mount drops its buffers, even with no call waiting. The bytes give `EIO` for good, though no node died. | By hand | Open. It gives an error, never wrong bytes. |
-| 6 | A program that opens a file after its writer's death and takes an `fcntl` write lock reads the lost bytes as zeros, even if it never writes. | By hand | Deliberate, for MPI-IO's data sieving, and in the manual. It is an exception to "never zeros". |
+| 5 | If the servers are away for longer than `--deadline`, a live mount drops its buffers, even with no call waiting. The bytes give `EIO` for good, though no node died. | By hand | [Fixed](claims-in-use.md#a-live-node-keeps-its-buffers) |
+| 6 | A program that opens a file after its writer's death and takes an `fcntl` write lock reads the lost bytes as zeros, even if it never writes. | By hand | [Narrowed](claims-in-use.md#a-rerun) to MPI ranks, for data sieving. It is an exception to "never zeros", and in the manual. |
 | 7 | The first read, rename or `fsck` of each file with a dead claim waits 4 s on each node, however long ago the writer died. | By hand | Costs only time; not tried again |
 
 The check never saw zeros, older bytes, garbage, a wrong size, or a flush over a later change. Nothing was found against spare seats.

@@ -82,8 +82,6 @@ So both stay until a write or a cut covers them: two rows for each chunk that a 
 
 ## What is missing
 
-- **The files in a renamed directory** are not checked for lost claims.
-- **A flush gives up at the mount's deadline,** 5 minutes by default, even if no call waits for it. So a longer outage of the servers loses the buffer of a live node. The bytes then give `EIO`.
 - **A reader waits 4 s for each lost claim** that it meets first, however long ago the holder died. Only a rerun waits just once.
 - **Room** is checked only by the core, which wants four times what its open claims could take. A flush gets no headroom.
 - **A frozen machine** notices a rival's record, intent or cut at its `fsync`, but not a bar whose cut is yet to come.

@@ -111,6 +111,8 @@ struct Shared {
     token: AtomicU64,
     /// How many changes have begun and not succeeded. A guest's never count as succeeded.
     unfinished: AtomicU64,
+    /// See [`File::no_room`].
+    no_room: Arc<tokio::sync::Notify>,
     width: KnownWidth,
     /// A write-back waits for no watcher, whose eviction may be waiting for it. Other writes cannot rely on what it has
     /// announced, because they may pass the end before that is watched in the new groups.
@@ -200,6 +202,7 @@ impl File {
             writer: Writer::new(id, WriterId(servers.host().random().into()), generation, after),
             token: AtomicU64::default(),
             unfinished: AtomicU64::default(),
+            no_room: Arc::default(),
             width: KnownWidth::default(),
             write_back_width: KnownWidth::default(),
             has_small_records: AtomicBool::new(false),

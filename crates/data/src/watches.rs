@@ -24,12 +24,15 @@ use protocol::watch::{
 };
 use protocol::{FileId, GroupId, Header, ServerId, Version};
 use tokio::sync::{Notify, watch};
-use tokio::time::{Instant, timeout, timeout_at};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::{File, Servers};
 use link::peer::{Peer, Reply, RpcError};
 
 pub use protocol::watch::Cause;
+
+/// A renewal confirms the buffered writes that are at least this much older, because writes that are closer are remembered together.
+pub(crate) const CONFIRMATION_GAP: Duration = Duration::from_millis(50);
 
 /// Whatever keeps the bytes that are read under a [`Watch`].
 pub trait Cache: Send + Sync {
@@ -124,6 +127,8 @@ pub(crate) struct Renewed {
     pub(crate) at: Duration,
     /// Whether no renewal will follow, and the server may have been told to forget the session.
     pub(crate) is_over: bool,
+    /// Whether it has been told, so that `at` will not rise again. The answer to that counts as a last renewal.
+    pub(crate) is_released: bool,
 }
 
 /// A watch that has asked a server.
@@ -253,6 +258,7 @@ impl Watcher {
         };
         drop(begun);
         certain.0.renewed.lock().is_over = true;
+        let has_claims = kind == Kind::Claim && !session.watches.is_empty();
         let relying = session.watches.into_values().filter(|asker| asker.has_relied);
         let mut evictions = join_all(relying.map(|asker| asker.cache.evict(0..u64::MAX, Cause::Lapse)));
         // A dirty page can hold an eviction up without limit. The backstop has had its turn by the end of this wait.
@@ -261,8 +267,15 @@ impl Watcher {
         if is_late {
             evictions.await;
         }
+        if has_claims {
+            sleep(CONFIRMATION_GAP).await;
+        }
         // If this is lost, the session runs out.
-        let _ = timeout(SERVER_TERM, peer.call(Release(id), Bytes::new())).await;
+        let sent = host.uptime();
+        if let Ok(Ok((true, _))) = timeout(SERVER_TERM, peer.call(Release(id), Bytes::new())).await {
+            certain.note_answered(sent);
+        }
+        certain.0.renewed.lock().is_released = true;
     }
 
     fn evictions(&self, key: SessionKey, notices: Vec<Notice>) -> Vec<BoxFuture<'static, ()>> {

@@ -34,7 +34,7 @@ crate::calls! {
         Write => Ack,
         Marks => (),
         Lookup => Found,
-        Release => (),
+        Release => bool,
         Fetch => (),
         Measure => Vec<Answer<Extent>>,
         Announce => Vec<Answer<Noted>>,
@@ -421,7 +421,8 @@ pub struct AskHolder {
     pub claim: Version,
 }
 
-/// Ends a watcher's session. It has dropped the bytes.
+/// Ends a watcher's session. It has dropped the bytes. The reply says whether the session had stood until now, so that no
+/// change can have gone ahead without the watcher.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Release(pub HolderId);
 

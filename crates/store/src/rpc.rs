@@ -299,8 +299,8 @@ impl Server {
             Request::Renew(call) => async move { reply(self.renew(call).await) }.boxed(),
             // At once, so that a write behind it does not find the leases.
             Request::Release(Release(holder)) => {
-                self.watches.lock().release(holder);
-                ready(reply(Ok(()))).boxed()
+                let has_stood = self.watches.lock().release(holder);
+                ready(reply(Ok(has_stood))).boxed()
             }
             Request::Echo(call) => ready(reply(Ok(call.0))).boxed(),
             Request::ReadClock(_) => ready(reply(Ok(self.clock()))).boxed(),

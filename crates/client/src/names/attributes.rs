@@ -147,6 +147,9 @@ impl Client {
             return self.reconcile(&inode, Some(measure)).await;
         }
         let (inode, _recall) = change.await?;
+        if is_chosen && changes.size.is_none() && self.may_be_streamed_elsewhere(&inode) {
+            return Box::pin(self.set_mtime_after_streams(id, changes.mtime, through)).await;
+        }
         if changes.size.is_some() {
             self.await_cut(&inode).await?;
         }
@@ -157,6 +160,37 @@ impl Client {
             file.learn(contents.generation, contents.mtime_order);
         }
         Ok(self.combine(&inode, Some(Measure { size, written, ..Measure::default() })))
+    }
+
+    fn may_be_streamed_elsewhere(&self, inode: &Inode) -> bool {
+        let Body::File(contents) = &inode.body else { return false };
+        let is_own = contents.only_writer.is_some_and(|it| Some(it.lease) == self.session().current_lease());
+        contents.takes_claims && !contents.is_at_rest && !is_own
+    }
+
+    /// A flush is stamped when it is sent, and would replace a time that was set after its writes had returned. So the time is set
+    /// again once the claims are closed. Closing them first would cost every `cp -p` a survey.
+    async fn set_mtime_after_streams(
+        &self,
+        id: FileId,
+        mtime: Option<SetTime>,
+        through: Through<'_>,
+    ) -> Result<Attributes> {
+        match self.close_claims(id).await {
+            Ok(()) | Err(Error::ClaimLost(_)) => {}
+            Err(error) => return Err(error),
+        }
+        let measure = self.inspect(id).await?.1;
+        let (changes, written) =
+            (Changes { mtime, ..Changes::default() }, measure.unwrap_or_default().written);
+        let open_for_writing = matches!(through, Through::Descriptor(_));
+        let change =
+            SetAttributes { id, changes, written, open_for_writing, lease: None, bar: None, token: None };
+        let (inode, _recall) = self.send_change(None, change, through).await?;
+        if let (Some(file), Body::File(contents)) = (self.session().file(id), &inode.body) {
+            file.learn(contents.generation, contents.mtime_order);
+        }
+        Ok(self.combine(&inode, measure))
     }
 
     /// Sends a change that adds a set-id bit: see [`ExcludeWriters`].

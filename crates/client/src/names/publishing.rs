@@ -6,7 +6,11 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use protocol::namespace::{Body, Cookie, Describe, Find, Kind, MAX_PAGE, Place, Refusal, RenameMode};
+use futures::future::BoxFuture;
+use futures::{StreamExt, TryStreamExt, stream};
+use protocol::namespace::{
+    Body, ClaimedPage, Cookie, Describe, Find, Kind, ListClaimed, MAX_PAGE, Place, Refusal, RenameMode,
+};
 use protocol::{FileId, Sabotage, sabotaged};
 use tokio::time::sleep;
 
@@ -15,6 +19,8 @@ use crate::{Error, Result};
 
 /// A directory's rename waits this long for all buffered writes, before it also searches for those that are its own.
 const SEARCH_AFTER: Duration = Duration::from_millis(250);
+/// It has the claims of so many files closed at a time.
+const FILES_AT_ONCE: usize = 16;
 
 /// A change that gives files new names.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -47,7 +53,7 @@ impl Client {
     /// Who wrote them makes no difference, for nothing shows whose bytes a caller relies on.
     pub async fn sync_all(&self) -> Result<()> {
         if !sabotaged(Sabotage::SyncAllWithoutStreams) {
-            self.session().drain_all().await;
+            self.session().drain_all().await?;
         }
         self.servers().sync().await;
         for (id, count) in self.session().lost_claims() {
@@ -84,7 +90,7 @@ impl Client {
     /// Waits for the buffered writes of the files that will get new names, and fails if any were lost.
     pub async fn prepare(&self, publication: &Publication) -> Result<()> {
         if let Publication::Link(id, _) = *publication {
-            self.session().drain(id).await;
+            self.session().drain(id).await?;
             self.check_unspoilt(id).await?;
         }
         for place in publication.moved() {
@@ -97,13 +103,34 @@ impl Client {
     /// for this with [`Refusal::Claimed`]. If the file is gone, so is the reason to ask.
     pub(super) async fn close_claims(&self, id: FileId) -> Result<()> {
         let closing = async {
-            let Some(contents) = self.contents(id).await? else { return Ok(()) };
-            self.file(id, &contents).await?.close_claims().await
+            match self.contents(id).await? {
+                Some(contents) => self.file(id, &contents).await?.close_claims().await,
+                None => self.close_claims_below(id).await,
+            }
         };
         match closing.await {
             Err(Error::Stale | Error::Refused(Refusal::NotFound)) => Ok(()),
             outcome => outcome,
         }
+    }
+
+    /// The same for every file below a directory.
+    fn close_claims_below(&self, top: FileId) -> BoxFuture<'_, Result<()>> {
+        let close = move |file: FileId| async move {
+            self.close_claims(file).await.inspect_err(|error| {
+                tracing::warn!(%error, %file, directory = %top, "a directory's rename fails because of a file in it");
+            })
+        };
+        Box::pin(async move {
+            let mut from = None;
+            loop {
+                let flushed_under = self.session().lease_without_lost_claims();
+                let ClaimedPage { files, next } = self.ask(ListClaimed { top, from, flushed_under }).await?;
+                stream::iter(files).map(Ok).try_for_each_concurrent(FILES_AT_ONCE, close).await?;
+                let Some(next) = next else { return Ok(()) };
+                from = Some(next);
+            }
+        })
     }
 
     /// Waits for the buffered writes of what has this name, and fails if any were lost. It costs a request only while
@@ -125,12 +152,12 @@ impl Client {
             });
             tokio::select! {
                 biased;
-                () = self.session().drain_all() => {}
+                Ok(()) = self.session().drain_all() => {}
                 prepared = search => return prepared,
             }
             return self.prepare_tree(top, BTreeSet::new()).await;
         }
-        self.session().drain(inode.attributes.id).await;
+        self.session().drain(inode.attributes.id).await?;
         self.check_unspoilt(inode.attributes.id).await
     }
 
@@ -174,7 +201,7 @@ impl Client {
                 if entry.kind == Kind::Directory {
                     pages.push((entry.id, Cookie::DOT_DOT));
                 } else if suspects.contains(&entry.id) {
-                    self.session().drain(entry.id).await;
+                    self.session().drain(entry.id).await?;
                     self.check_unspoilt(entry.id).await?;
                 }
             }

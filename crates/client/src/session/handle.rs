@@ -49,6 +49,8 @@ pub(super) struct Watch {
     pub standing: OnceLock<Arc<Standing>>,
     /// That of its opener's run, if it is open for writing and the opener is in a Slurm job.
     pub run: OnceLock<Arc<super::job_runs::RunStanding>>,
+    /// See [`Handle::set_may_sieve`].
+    pub may_sieve: OnceLock<bool>,
     /// The lost bytes for which it has been given zeros: see [`Handle::read_for_sieving`].
     pub read_as_zeros: parking_lot::Mutex<Vec<std::ops::Range<u64>>>,
     pub doubted_cuts: parking_lot::Mutex<super::cut_stores::DoubtedCuts>,
@@ -176,7 +178,7 @@ impl Handle {
             self.note_losses(inode);
         }
         if matches!(inode.body, Body::File(Contents { takes_claims: true, .. })) {
-            self.0.watch.buffer.streams.allow();
+            self.0.watch.buffer.streams.allow(self.file());
         }
         if let Body::File(Contents { only_owner: Some(owner), .. }) = inode.body {
             self.0.only_owner.get_or_init(|| owner);
@@ -241,7 +243,7 @@ impl Handle {
     fn new(client: &Client, id: FileId, (descriptor, file, buffer): (Descriptor, File, Arc<Buffer>)) -> Self {
         let user = client.credentials().uid;
         let (session, opened) = (client.session().clone(), buffer.losses(|losses| losses.sample()));
-        let (standing, run, read_as_zeros, doubted_cuts) = Default::default();
+        let (standing, run, may_sieve, read_as_zeros, doubted_cuts) = Default::default();
         let watch = Arc::new(Watch {
             session,
             id,
@@ -251,6 +253,7 @@ impl Handle {
             opened,
             standing,
             run,
+            may_sieve,
             read_as_zeros,
             doubted_cuts,
         });

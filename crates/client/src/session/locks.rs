@@ -61,6 +61,7 @@ impl Handle {
             self.drain().await?
         }
         watch.lease_of_locks()?;
+        self.check_sieved(&range).await?;
         self.check_whole().await
     }
 
@@ -223,7 +224,7 @@ impl Watch {
     /// The lock is released even if buffered writes were lost, but the caller is told of the loss.
     async fn declare(&self) -> Result<()> {
         let mut owed = Owed(Some(self));
-        self.buffer.drain().await;
+        self.buffer.drain().await?;
         self.session.await_departures(self.id).await;
         self.session.declare(&self.session.meta, self.id).await?;
         owed.0 = None;

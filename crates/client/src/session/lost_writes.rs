@@ -92,7 +92,7 @@ impl Session {
     }
 
     /// Waits for every buffered write.
-    pub async fn drain_all(&self) {
+    pub async fn drain_all(&self) -> Result<()> {
         let buffers: Vec<_> = {
             let state = self.state.lock();
             state
@@ -103,6 +103,6 @@ impl Session {
                 .cloned()
                 .collect()
         };
-        join_all(buffers.iter().map(|buffer| buffer.drain())).await;
+        join_all(buffers.iter().map(|buffer| buffer.drain())).await.into_iter().collect()
     }
 }

@@ -281,7 +281,9 @@ impl Session {
                 }
             }
             buffer.set_buffering(Buffering::None);
-            buffer.drain().await;
+            if let Err(error) = buffer.drain().await {
+                tracing::debug!(%error, %file, "a permit is exchanged beside a stream, which its claims protect");
+            }
             // The service has the permit until an exchange succeeds or the lease ends.
             while let Err(error) = self.exchange(file, hold).await {
                 tracing::warn!(%error, %file, "cannot exchange a permit to buffer");

@@ -257,7 +257,7 @@ impl Handle {
             .is_some_and(|job| session.end_earlier_runs(file, job) || self.0.watch.buffer.has_run_before(job))
         {
             // The fence would make those writes fail, and the new run's with them.
-            self.0.watch.buffer.drain().await;
+            self.0.watch.buffer.drain().await?;
         }
         // A new descriptor must not join a writer that has been fenced unawares.
         let earlier = session.state.lock().live_writer(file).map(|writer| writer.standing.clone());

@@ -14,6 +14,7 @@ use std::time::Duration;
 use futures::future::{BoxFuture, ready};
 use futures::{FutureExt, StreamExt};
 use layout::{Piece, Stripe};
+use link::MetaError;
 use parking_lot::Mutex;
 use protocol::quorum::{Tally, is_quorum, read_quorum, takes_offers};
 use protocol::size::Reach;
@@ -23,7 +24,7 @@ use protocol::{
     ClaimTerms, Epoch, GroupId, Header, RecordKind, Sabotage, Timestamp, Version, WriterId, sabotaged,
 };
 use tokio::sync::Notify;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::File;
 use super::filling::Filling;
@@ -40,6 +41,8 @@ use crate::{Cache, Cause, Error, Result, Watch, WriteOrder};
 const CLAIM_STEP_TIMEOUT: Duration = Duration::from_secs(10);
 /// A holder that has writes prolongs a session once this much of its term has passed. The rest is for the round trip.
 const PROLONG_AFTER: Duration = Duration::from_millis(600);
+/// A flush that has found its servers full tries again after this long.
+const FULL_PAUSE: Duration = Duration::from_secs(1);
 
 /// A range of one chunk that this client has reserved. Once [`Self::store`] has been called, each of its bytes must be flushed
 /// or released. Those that are not are lost when it is dropped.
@@ -75,6 +78,21 @@ pub enum Right {
     Stands,
 }
 
+/// Who flushes or releases a claim's bytes.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Closer {
+    /// It works in the background, and has the only copy of writes that have returned. So it has no deadline.
+    Holder,
+    /// A rerun's `fsync` or `close`.
+    Successor,
+}
+
+impl Closer {
+    fn outwaits(self, error: &Error) -> bool {
+        self == Self::Holder && matches!(error, Error::Unavailable | Error::Meta(MetaError::Unreachable(_)))
+    }
+}
+
 /// What the members have granted, and what they have taken back.
 struct Grant {
     is_complete: AtomicBool,
@@ -105,6 +123,11 @@ impl Cache for Grant {
 }
 
 impl File {
+    /// Rings whenever a flush or a release has found its servers full, and will try again.
+    pub fn no_room(&self) -> &Arc<Notify> {
+        &self.shared.no_room
+    }
+
     /// Reserves the vacant bytes from `start` up to the end of its chunk or its call. `None` if there are none, or the group cannot grant them
     /// just now. Nothing is stored yet. `news` rings when [`Claim::right`] may have ended.
     pub async fn reserve(&self, start: u64, purpose: Purpose, news: Arc<Notify>) -> Option<Claim> {
@@ -213,6 +236,7 @@ impl File {
         group: GroupId,
         claim: &Header,
         range: Range<u32>,
+        closer: Closer,
         number: impl Fn() -> u32 + Sync,
     ) -> Result<()> {
         let stripe = Stripe { range: range.start..range.start, ..claim.stripe.clone() };
@@ -226,7 +250,9 @@ impl File {
             needs_wide: false.into(),
             turn: WriteOrder::default().next(0..0),
         };
-        self.store_under(claim, &draft, RecordKind::Release { end: range.end }, number).await.map(drop)
+        self.store_under(claim, &draft, RecordKind::Release { end: range.end }, closer, number)
+            .await
+            .map(drop)
     }
 
     /// Stores a flush or a release, and returns the highest version that a member knew on its bytes. Each attempt needs a
@@ -236,6 +262,7 @@ impl File {
         claim: &Header,
         draft: &Draft,
         kind: RecordKind,
+        closer: Closer,
         number: impl Fn() -> u32 + Sync,
     ) -> Result<Version> {
         let (servers, writer, generation) = (self.servers(), self.versions(), claim.version.generation);
@@ -276,12 +303,20 @@ impl File {
                         servers.await_room(draft.group, draft.stripe.code, began, bytes).await?;
                         attempts.pause(servers).await;
                     }
+                    Err(Stop::Failed(error)) if closer.outwaits(&error) => attempts.pause(servers).await,
                     Err(stop) => attempts.after(stop, servers, &roster).await?,
                 }
             }
         };
-        let _timer = timing::Stage::RecordQuorum.begin();
-        draft.in_time(servers, attempts.boxed()).await.inspect(|_| self.note_change_returned())
+        let (_timer, mut attempts) = (timing::Stage::RecordQuorum.begin(), attempts.boxed());
+        loop {
+            match draft.in_time(servers, attempts.as_mut().map(Ok)).await {
+                Err(error) if closer.outwaits(&error) => {
+                    tracing::warn!(%error, file = %self.id(), "buffered writes are kept until their servers answer");
+                }
+                outcome => return outcome?.inspect(|_| self.note_change_returned()),
+            }
+        }
     }
 
     /// Sends one version of a record, in one round if the group allows that. `None` if it is declined, or is a claim that has
@@ -392,7 +427,8 @@ impl Claim {
         self.file.begin_filling(room)
     }
 
-    /// Stores bytes that were accepted under the claim. No byte may be given twice.
+    /// Stores bytes that were accepted under the claim. No byte may be given twice. It waits for absent servers
+    /// without limit, as [`Self::release_from`] does. On full servers it tries until the deadline.
     pub async fn flush(&self, bytes: Filling, accepted: AcceptTimes) -> Result<()> {
         let range = bytes.range();
         assert!(
@@ -401,14 +437,18 @@ impl Claim {
         );
         let draft = self.file.finish_filling(bytes);
         draft.held_back.lock().cut = self.file.announced_width().1;
-        let highest =
-            self.file.store_under(&self.header, &draft, RecordKind::Flush, || self.next_number()).await?;
+        let number = || self.next_number();
+        let store = || self.file.store_under(&self.header, &draft, RecordKind::Flush, Closer::Holder, number);
+        let highest = self.outwait_full_servers(store).await?;
         if highest.claim() > self.header.version && !self.file.servers().options().trusts_clocks {
             let sessions = self.grant.sessions.lock().clone();
             let quorum = read_quorum(self.roster.group.code.core());
             let doubted = accepted.first_unconfirmed(&sessions, quorum).await;
             if let Some(doubted) = doubted.filter(|&doubted| doubted < range.end) {
-                self.file.check_not_overtaken(&self.header, doubted.max(range.start)..range.end).await?;
+                let doubted = doubted.max(range.start)..range.end;
+                while let Err(error) = self.file.check_not_overtaken(&self.header, doubted.clone()).await {
+                    Closer::Holder.outwaits(&error).then_some(()).ok_or(error)?;
+                }
             }
         }
         self.close(range);
@@ -427,9 +467,28 @@ impl Claim {
             return Ok(());
         }
         let in_chunk = (range.start - chunk) as u32..(range.end - chunk) as u32;
-        self.file.release(self.roster.group.id, &self.header, in_chunk, || self.next_number()).await?;
+        let (group, number) = (self.roster.group.id, || self.next_number());
+        let release = || self.file.release(group, &self.header, in_chunk.clone(), Closer::Holder, number);
+        self.outwait_full_servers(release).await?;
         self.close(range);
         Ok(())
+    }
+
+    /// This has a limit, because a stream keeps its file open, and deleting that may be the only way to make room.
+    async fn outwait_full_servers<T, F: Future<Output = Result<T>>>(
+        &self,
+        store: impl Fn() -> F,
+    ) -> Result<T> {
+        let (mut since, deadline) = (None, self.file.servers().options().deadline);
+        loop {
+            match store().await {
+                Err(Error::Full) if since.get_or_insert_with(Instant::now).elapsed() < deadline => {
+                    self.file.no_room().notify_waiters()
+                }
+                outcome => return outcome,
+            }
+            sleep(FULL_PAUSE).await;
+        }
     }
 
     fn next_number(&self) -> u32 {

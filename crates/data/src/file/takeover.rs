@@ -19,6 +19,7 @@ use protocol::{FencingToken, GroupId, Header, Sabotage, sabotaged};
 use tokio::time::Instant;
 
 use super::File;
+use super::claim::Closer;
 use crate::read::{self, Coverage, ReadOptions};
 use crate::round::Attempts;
 use crate::{Error, Result};
@@ -104,7 +105,7 @@ impl File {
             tracing::info!(file = %self.id(), chunk = claim.chunk(), ?range, "releasing a dead writer's claim");
             // The holder counts up from the bottom of the band.
             let number = || servers.host().random() as u32 | 1 << 31;
-            self.release(group, &claim, range, number).await?;
+            self.release(group, &claim, range, Closer::Successor, number).await?;
         }
         Ok(())
     }

@@ -4,8 +4,8 @@
 //! still believes in its claim. A write that it accepts after the thaw lies beneath that rival, though it came later. That cannot be
 //! undone, but `fsync` must say so.
 //!
-//! An answered renewal proves that the session stood at every earlier write. So the check is needed only if a flush meets a higher
-//! version, and then only for the bytes that were accepted after the last such renewal.
+//! An answered renewal proves that the session stood at every earlier write, and so does the answer to its release. So the
+//! check is needed only if a flush meets a higher version, and then only for the bytes that were accepted after the last such renewal.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -14,11 +14,11 @@ use protocol::{Header, Ranges};
 use tokio::time::sleep;
 
 use super::File;
-use crate::watches::SessionTerm;
+use crate::watches::{CONFIRMATION_GAP, SessionTerm};
 use crate::{Error, Result};
 
 /// Writes that are this close in time are remembered together. It is also how often a flush looks for a renewal.
-const RESOLUTION: Duration = Duration::from_millis(50);
+const RESOLUTION: Duration = CONFIRMATION_GAP;
 
 /// When the bytes of one flush were accepted, in batches: each has its lowest file offset, and the uptime at its first write.
 #[derive(Clone, Default)]
@@ -45,7 +45,10 @@ impl AcceptTimes {
         loop {
             let renewals = Vec::from_iter(sessions.iter().map(SessionTerm::renewed));
             let count = |began: Duration, or_may_yet: bool| {
-                renewals.iter().filter(|it| it.at >= began + RESOLUTION || or_may_yet && !it.is_over).count()
+                renewals
+                    .iter()
+                    .filter(|it| it.at >= began + RESOLUTION || or_may_yet && !it.is_released)
+                    .count()
             };
             let first = self.0.iter().position(|&(_, began)| count(began, false) < quorum)?;
             if count(self.0[first].1, true) < quorum {

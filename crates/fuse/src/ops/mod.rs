@@ -10,7 +10,6 @@ pub(crate) mod ioctl;
 pub(crate) mod locks;
 pub(crate) mod lookup;
 mod mapped_quota;
-mod neighbours;
 pub(crate) mod open;
 pub(crate) mod permissions;
 pub(crate) mod recalls;

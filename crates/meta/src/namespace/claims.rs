@@ -3,15 +3,17 @@
 use engine::{Error, Table, Tables};
 use protocol::FileId;
 
+use super::schema::INODES;
+
 /// It has a row once any client has said that it writes behind. Until then no file has claims.
 const IS_IN_USE: Table<(), ()> = Table::new(204);
 /// The files whose writes are never buffered under claims: see [`protocol::namespace::Contents::takes_claims`].
 const SYNCHRONOUS: Table<u64, ()> = Table::new(205);
 /// The files on which a live client has given up claims that it could not close.
 const ABANDONED: Table<u64, ()> = Table::new(206);
-/// The files that were truncated, but not emptied, while a writer had ended with no report. The truncate gives such a file a
-/// known size again, though that writer's claims may still be open below it.
-const CUT_WITH_CLAIMS: Table<u64, ()> = Table::new(207);
+/// The files of which a writer has ended with no report, and so perhaps with open claims, since they were last emptied. An unknown
+/// size shows that too, but only until the next truncate, and such files cannot be listed.
+const UNREPORTED: Table<u64, ()> = Table::new(207);
 
 pub fn is_in_use(tables: &Tables) -> Result<bool, Error> {
     Ok(tables.get(IS_IN_USE, &())?.is_some())
@@ -43,18 +45,30 @@ pub fn forget_abandoned(tables: &mut Tables, file: FileId) -> Result<(), Error> 
     Ok(())
 }
 
-pub fn was_cut_with_claims(tables: &Tables, file: FileId) -> Result<bool, Error> {
-    Ok(tables.get(CUT_WITH_CLAIMS, &file.0)?.is_some())
+pub fn has_unreported_writer(tables: &Tables, file: FileId) -> Result<bool, Error> {
+    Ok(tables.get(UNREPORTED, &file.0)?.is_some())
 }
 
 /// For a truncate to this size. A burial counts as one to nothing.
 pub fn note_cut(tables: &mut Tables, file: FileId, size: u64, have_all_reported: bool) -> Result<(), Error> {
-    if size == 0 && was_cut_with_claims(tables, file)? {
-        tables.delete(CUT_WITH_CLAIMS, &file.0);
-    } else if size > 0 && !have_all_reported && are_taken(tables, file)? {
-        tables.put(CUT_WITH_CLAIMS, &file.0, &());
+    if size == 0 && has_unreported_writer(tables, file)? {
+        tables.delete(UNREPORTED, &file.0);
+    } else if size > 0 && !have_all_reported {
+        note_unreported_writer(tables, file)?;
     }
     Ok(())
+}
+
+pub fn note_unreported_writer(tables: &mut Tables, file: FileId) -> Result<(), Error> {
+    if are_taken(tables, file)? && tables.get(INODES, &file.0)?.is_some() {
+        tables.put(UNREPORTED, &file.0, &());
+    }
+    Ok(())
+}
+
+/// A page of the files that [have an unreported writer](has_unreported_writer).
+pub fn unreported_files(tables: &Tables, from: FileId, limit: usize) -> Result<Vec<FileId>, Error> {
+    tables.range(UNREPORTED, from.0..).take(limit).map(|row| Ok(FileId(row?.0))).collect()
 }
 
 pub fn is_synchronous(tables: &Tables, file: FileId) -> Result<bool, Error> {

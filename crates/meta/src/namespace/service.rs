@@ -265,6 +265,9 @@ impl Service {
             Request::GetPaths(call) => {
                 return self.ask(|tables| super::paths::get(tables, &caller, &call)).await;
             }
+            Request::ListClaimed(call) => {
+                return self.ask(|tables| Ok(super::claimed_moves::list(tables, &call)?)).await;
+            }
             Request::CheckUsage(call) => {
                 return Ok(wire::encode(&self.audits.advance(&self.leader, &caller, call).await?));
             }

@@ -109,6 +109,7 @@ pub fn resume(tables: &mut Tables, call: ResumeWriting) -> Result<FencedWriters,
         // The earlier lease may not have been revoked yet.
         take_live(tables, file, earlier, None)?;
         tables.delete(WRITERS, &key(file, true, earlier));
+        super::claims::note_unreported_writer(tables, file)?;
         openers::remove(tables, file, earlier.lease)?;
         let node = tables.get(INODES, &file.0)?;
         // A restore can bring back a set-id bit or an immutable flag that the writer believes to be cleared.
@@ -155,6 +156,9 @@ fn take_live(
     let is_writer = tables.get(WRITERS, &key(file, false, hold))?.is_some();
     if is_writer {
         tables.delete(WRITERS, &key(file, false, hold));
+        if report.is_none() {
+            super::claims::note_unreported_writer(tables, file)?;
+        }
         sizes::note_end(tables, file, report.as_ref().map(|&(written, _)| written))?;
         let whole =
             report.and_then(|(written, footprint)| Some(WriterReport { written, footprint: footprint? }));

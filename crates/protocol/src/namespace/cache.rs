@@ -94,7 +94,7 @@ pub enum Want {
 
 impl Want {
     /// The most in one request.
-    pub const MAX: usize = 64;
+    pub const MAX: usize = 4;
 }
 
 /// The reply to [`Cached`].

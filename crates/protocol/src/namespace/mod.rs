@@ -107,6 +107,7 @@ crate::calls! {
         AddLink => Answer<Inode>,
         AnnounceWriteBehind => Answer<()>,
         ReportLostClaims => Answer<()>,
+        ListClaimed => Answer<ClaimedPage>,
         Unlink => Answer<()>,
         RemoveDirectory => Answer<()>,
         Move => Answer<Moved>,
@@ -356,6 +357,26 @@ pub struct AnnounceWriteBehind;
 /// token, as after a writer's death, and so may release them.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReportLostClaims(pub FileId);
+
+/// Lists the files below a directory that may have open claims, after its rename has got [`Refusal::Claimed`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListClaimed {
+    /// The directory.
+    pub top: FileId,
+    /// The last page's [`ClaimedPage::next`]. `None` for the first page.
+    pub from: Option<FileId>,
+    /// As [`Move::flushed_under`].
+    pub flushed_under: Option<LeaseId>,
+}
+
+/// The reply to [`ListClaimed`].
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClaimedPage {
+    /// There may be none, though a later page has some.
+    pub files: Vec<FileId>,
+    /// Where the next page begins, if there is one.
+    pub next: Option<FileId>,
+}
 
 /// Carries out a [`Link`], unless it is refused with [`Refusal::Claimed`].
 #[derive(Clone, Debug, Serialize, Deserialize)]

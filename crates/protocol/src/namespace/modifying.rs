@@ -73,6 +73,7 @@ impl Request {
             | Self::GetUsage(_)
             | Self::GetXattr(_)
             | Self::List(_)
+            | Self::ListClaimed(_)
             | Self::ListInodes(_)
             | Self::ListTrash(_)
             | Self::ListXattrs(_)

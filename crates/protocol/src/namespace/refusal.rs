@@ -107,7 +107,9 @@ pub enum Refusal {
     MayLackWrites,
     #[error("a node is writing its mapped pages back; try again")]
     Merging(crate::FileId),
-    #[error("another client may be writing the file behind, so its claims must be closed first")]
+    #[error(
+        "another client may be writing the file behind, or one in the directory, so its claims must be closed first"
+    )]
     Claimed(crate::FileId),
 }
 

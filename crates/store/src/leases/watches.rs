@@ -80,6 +80,8 @@ struct Session {
     ends: Instant,
     /// Whether a holder's renewal is being held back. It cannot send the next before that is answered, so its time does not run.
     is_held: bool,
+    /// When a renewal last found all its epochs standing.
+    renewed: Instant,
     /// Where its lookups were answered.
     epochs: BTreeSet<At>,
     unsent: Vec<(Notice, oneshot::Sender<()>)>,
@@ -217,11 +219,13 @@ impl Watches {
         Ok(session.ends)
     }
 
-    pub(crate) fn release(&mut self, session: HolderId) {
-        if self.sessions.remove(&session).is_some() {
-            self.watches.retain(|(_, other), _| *other != session);
-            self.claims.remove_session(session);
-        }
+    /// See [`store::Release`].
+    pub(crate) fn release(&mut self, id: HolderId) -> bool {
+        let Some(session) = self.sessions.remove(&id) else { return false };
+        self.watches.retain(|(_, other), _| *other != id);
+        self.claims.remove_session(id);
+        // A server that has taken over a seat since then waits for a term, and no longer.
+        session.renewed.elapsed() < READER_TERM
     }
 
     /// Call it in the step that stores the record. `written` is its version, if it comes from its writer. A compaction
@@ -370,6 +374,7 @@ impl Watches {
                 kind,
                 ends,
                 is_held: false,
+                renewed: Instant::now(),
                 epochs,
                 unsent,
                 sent,
@@ -431,8 +436,9 @@ fn keys_of(file: FileId) -> RangeInclusive<(WatchId, HolderId)> {
 impl Server {
     pub(crate) async fn renew(&self, renew: Renew) -> Answer<Vec<Notice>> {
         let Renew { session, kind, is_first, has_dropped, .. } = renew;
-        let (has_notice, epochs) = self.watches.lock().renew(renew)?;
+        let (arrived, (has_notice, epochs)) = (Instant::now(), self.watches.lock().renew(renew)?);
         epochs.iter().try_for_each(|&at| self.seats.lock().member_at(at).map(drop))?;
+        self.watches.lock().sessions.entry(session).and_modify(|it| it.renewed = arrived);
         if is_first || !has_dropped {
             return Ok(Vec::new());
         }

@@ -239,10 +239,11 @@ impl Buffer {
         self.state.lock().authors.iter().any(|run| run.precedes(job))
     }
 
-    /// Returns once every write that has been accepted so far is on the servers, or has failed.
-    pub async fn drain(&self) {
-        self.streams.end_all().await;
-        self.drain_runs().await;
+    /// Returns once every write that has been accepted so far is on the servers, or has failed. An error means that a
+    /// stream is still waiting for its servers, or for room on them.
+    pub async fn drain(&self) -> Result<()> {
+        let (ended, ()) = futures::join!(self.streams.end_all(), self.drain_runs());
+        ended
     }
 
     /// The same, but streams go on. The servers order a synchronous write after those.

@@ -10,7 +10,7 @@ impl Handle {
     /// The file's size, and the first offset from `offset` on of what is sought. That is the size if there is none.
     pub async fn seek(&self, sought: Sought, offset: u64) -> Result<(u64, u64)> {
         let buffer = &self.0.watch.buffer;
-        buffer.drain().await;
+        buffer.drain().await?;
         let (size, solid) = match self.leased_size_and_solid_prefix() {
             Some(known) => known,
             None => (self.measure().await?.size, 0),

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
-use futures::future::{join_all, try_join_all};
+use futures::future::try_join_all;
 use parking_lot::Mutex;
 use protocol::FileId;
 use protocol::namespace::{FREEING_TIME, GetHeadroom, Headroom, Headrooms, QuotaRevision, Refusal};
@@ -162,7 +162,7 @@ impl Handle {
     /// How many bytes of a write would land in holes, or beyond the end.
     pub async fn holes_in(&self, offset: Option<u64>, bytes: u64) -> Result<u64> {
         let Some(offset) = offset else { return Ok(bytes) };
-        self.0.watch.buffer.drain().await;
+        self.0.watch.buffer.drain().await?;
         Ok(bytes.saturating_sub(self.file().allocated_in(offset..offset.saturating_add(bytes)).await?))
     }
 }
@@ -213,7 +213,9 @@ impl Session {
     async fn fetch_exact_figures(&self, file: FileId) -> bool {
         let buffered = self.files_with_buffered_writes();
         let inquiry = self.quotas.ledgers.lock().inquire_exactly(file, |file| buffered.contains(&file));
-        join_all(inquiry.files.iter().map(|&file| self.drain(file))).await;
+        if let Err(error) = try_join_all(inquiry.files.iter().map(|&file| self.drain(file))).await {
+            tracing::debug!(%error, %file, "a quota's figure may lack buffered writes");
+        }
         let fetched =
             timeout(FIGURE_TIMEOUT.min(self.deadline / 2), self.fetch_figures(&inquiry, true)).await;
         let is_answered = matches!(fetched, Ok(Ok(())));

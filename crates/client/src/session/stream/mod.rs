@@ -29,6 +29,7 @@
 //!
 //! - Every byte that has taken a write is flushed exactly once, or is reported as lost. It is never released.
 //! - Every other claimed byte is released when the stream ends.
+//! - A flush outwaits any outage of the servers, and only a call that waits for it has a deadline. On full servers it has one too.
 //! - A stream keeps its descriptor open, so no lock passes on and no size is reported before it has ended.
 //!
 //! Lock order: the session's state, [`table::Streams`], a stream's state.

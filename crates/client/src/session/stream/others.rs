@@ -1,21 +1,21 @@
 //! What a descriptor does about the claims of other writers, living or dead.
 
+use std::ops::RangeInclusive;
 use std::sync::atomic::Ordering::SeqCst;
+
+use protocol::FencingToken;
 
 use crate::session::Handle;
 use crate::{Error, Result};
 
 impl Handle {
-    /// For `fsync` and `close`: see [`data::File::end_lost_streams`]. It fails if this descriptor has been given zeros for
-    /// bytes that are still lost, because then it was no sieve, and its program has a wrong answer.
+    /// For `fsync` and `close`: see [`data::File::end_lost_streams`].
     pub async fn end_lost_streams(&self) -> Result<()> {
         let watch = &self.0.watch;
         let Some(standing) = watch.standing.get().filter(|_| watch.buffer.streams.are_allowed()) else {
             return Ok(());
         };
-        let zeroed = watch.read_as_zeros.lock().clone();
-        Box::pin(self.file().check_rewritten(&zeroed, standing.first_token)).await?;
-        watch.read_as_zeros.lock().retain(|range| !zeroed.contains(range));
+        self.check_sieved(&(0..=u64::MAX)).await?;
         Box::pin(self.file().end_lost_streams(standing.first_token)).await
     }
 
@@ -30,9 +30,35 @@ impl Handle {
         Box::pin(self.file().close_claims()).await
     }
 
+    /// Whether this descriptor is a rerun's, and nobody has yet [said](Self::set_may_sieve) whose.
+    pub fn is_unknown_successor(&self) -> bool {
+        let watch = &self.0.watch;
+        let is_successor = watch.standing.get().is_some_and(|it| it.first_token > FencingToken::default());
+        is_successor && watch.buffer.streams.are_allowed() && watch.may_sieve.get().is_none()
+    }
+
+    /// Says whether this descriptor's locked reads may be MPI-IO's: see [`Self::read_for_sieving`]. Only the first call counts.
+    pub fn set_may_sieve(&self, may_sieve: bool) {
+        self.0.watch.may_sieve.get_or_init(|| may_sieve);
+    }
+
+    /// Fails if this descriptor has been given zeros for bytes that are still lost, because then it was no sieve, and its program
+    /// has a wrong answer. It is for an unlock, `fsync` and `close`.
+    pub(in crate::session) async fn check_sieved(&self, within: &RangeInclusive<u64>) -> Result<()> {
+        let watch = &self.0.watch;
+        let Some(standing) = watch.standing.get() else { return Ok(()) };
+        let mut zeroed = watch.read_as_zeros.lock().clone();
+        zeroed.retain(|range| range.start <= *within.end() && *within.start() < range.end);
+        Box::pin(self.file().check_rewritten(&zeroed, standing.first_token)).await?;
+        watch.read_as_zeros.lock().retain(|range| !zeroed.contains(range));
+        Ok(())
+    }
+
     /// Repeats a read that has met a lost claim, for MPI-IO's *data sieving*. That write-locks a range, reads it, changes
     /// parts, and writes all of it back. So a rerun could never write over lost bytes unless it read them as zeros.
-    /// A program that locks the whole file, as a database does, gets the error.
+    ///
+    /// A database that locks a record makes the very same calls, and would take the zeros for its data. So only a descriptor that
+    /// is [known](Self::set_may_sieve) to be an MPI rank's gets them, and not under a lock to the end of the file.
     pub(in crate::session) async fn read_for_sieving(
         &self,
         offset: u64,
@@ -40,7 +66,7 @@ impl Handle {
         lost: u64,
     ) -> Result<usize> {
         let (watch, bytes) = (&self.0.watch, offset..=offset.saturating_add(out.len() as u64 - 1));
-        let is_sieve = {
+        let is_sieve = watch.may_sieve.get() == Some(&true) && {
             let state = watch.session.state.lock();
             state
                 .files

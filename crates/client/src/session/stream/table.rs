@@ -2,18 +2,21 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use futures::future::join_all;
 use layout::Layout;
+use link::deadline::timeout_awake;
 use parking_lot::Mutex;
+use protocol::watch::SERVER_TERM;
+use tokio::sync::{Notify, watch};
 
 use super::habits::{Habits, Manner};
 use super::kept::jump_max;
 use super::state::Stream;
-use crate::File;
+use crate::{Error, File, Result};
 
 /// A run of writes becomes a stream only once it is this long, so that small files pay for no claim. If the file's chunks
 /// are tiny, as in the simulator, an eighth of one is enough.
@@ -27,6 +30,8 @@ const BACKOFF_WRITES_MAX: u32 = 63;
 const LONE_CALL_BYTES_MIN: u64 = 256 << 10;
 /// While such calls have this many bytes of a file on their way, the next goes to the servers, and so waits behind them.
 const LONE_CALLS_BYTES_MAX: u64 = 32 << 20;
+/// A stream's end may have to outwait a silent reader's lease, and then a late renewal. So a call waits this long, whatever its deadline.
+const WAIT_MIN: Duration = SERVER_TERM.saturating_mul(2).saturating_add(Duration::from_millis(300));
 /// How many runs of one file are remembered.
 const RUNS_MAX: usize = 256;
 /// Whether streams ever [keep](super::kept) their bytes. Without that, each rewrite and each read ends its stream.
@@ -36,10 +41,19 @@ const KEEPS_BYTES: bool = true;
 #[derive(Default)]
 pub(in crate::session) struct Streams {
     table: Mutex<Table>,
-    /// See [`protocol::namespace::Contents::takes_claims`].
-    are_allowed: AtomicBool,
+    /// It is set only if the file [takes claims](protocol::namespace::Contents::takes_claims).
+    patience: OnceLock<Patience>,
     /// Whether any write has been noted. Until then a read need not take the lock.
     has_writers: AtomicBool,
+    /// Whether the client is ending, and has given up waiting for the servers.
+    are_abandoned: watch::Sender<bool>,
+}
+
+/// What ends a call's wait for the streams.
+struct Patience {
+    deadline: Duration,
+    /// See [`File::no_room`].
+    no_room: Arc<Notify>,
 }
 
 #[derive(Default)]
@@ -129,28 +143,58 @@ impl Table {
 }
 
 impl Streams {
-    pub fn allow(&self) {
-        self.are_allowed.store(true, Relaxed);
+    pub fn allow(&self, file: &File) {
+        let deadline = file.servers().options().deadline.max(WAIT_MIN);
+        self.patience.get_or_init(|| Patience { deadline, no_room: file.no_room().clone() });
     }
 
     pub(super) fn are_allowed(&self) -> bool {
-        self.are_allowed.load(Relaxed)
+        self.patience.get().is_some()
     }
 
     pub fn is_empty(&self) -> bool {
         self.table.lock().streams.is_empty()
     }
 
-    /// Returns once the streams that there are now have flushed and released everything, or have failed to.
-    pub async fn end_all(&self) {
+    /// Returns once the streams that there are now have flushed and released everything, or have failed to. At the deadline, or
+    /// on full servers, the call fails, and the streams go on trying.
+    pub async fn end_all(&self) -> Result<()> {
+        self.await_each(|stream| async move { stream.end().await }).await
+    }
+
+    /// The same for a descriptor's `fsync` or `close`, which lets other descriptors' busy streams go on: see [`super::syncs`].
+    pub async fn sync_for(&self, descriptor: u64) -> Result<()> {
+        self.await_each(|stream| async move { stream.sync_for(descriptor).await }).await
+    }
+
+    async fn await_each<F: Future<Output = ()>>(&self, wait: impl Fn(Arc<Stream>) -> F) -> Result<()> {
+        let streams = self.table.lock().streams.clone();
+        let Some(Patience { deadline, no_room }) = self.patience.get().filter(|_| !streams.is_empty()) else {
+            return Ok(());
+        };
+        let waits = Box::pin(timeout_awake(*deadline, join_all(streams.into_iter().map(wait))));
+        tokio::select! {
+            biased;
+            ended = waits => ended.map(drop).map_err(|_| Error::Unavailable),
+            () = no_room.notified() => Err(Error::Full),
+        }
+    }
+
+    /// For a client that is ending: every flush and release fails at once, and so is reported as lost.
+    pub async fn abandon(&self) {
+        self.are_abandoned.send_replace(true);
         let streams = self.table.lock().streams.clone();
         join_all(streams.iter().map(|stream| stream.end())).await;
     }
 
-    /// The same for a descriptor's `fsync` or `close`, which lets other descriptors' busy streams go on: see [`super::syncs`].
-    pub async fn sync_for(&self, descriptor: u64) {
-        let streams = self.table.lock().streams.clone();
-        join_all(streams.iter().map(|stream| stream.sync_for(descriptor))).await;
+    /// Runs a flush or a release, which has no deadline of its own.
+    pub(super) async fn unless_abandoned(&self, work: impl Future<Output = Result<()>>) -> Result<()> {
+        let mut are_abandoned = self.are_abandoned.subscribe();
+        tokio::select! {
+            biased;
+            outcome = work => outcome,
+            _ = are_abandoned.wait_for(|&are| are) => Err(Error::Unavailable),
+        }
     }
 
     /// The longest that a stream has waited for any of its flushes.

@@ -85,6 +85,7 @@ impl Stream {
                     (state.is_blocked, reserving) = (is_blocked, None);
                 }
                 () = self.news.notified() => continue,
+                () = handle.file().no_room().notified() => break,
                 () = &mut tick => {
                     tick.as_mut().reset(Instant::now() + TICK);
                     let state = &mut *self.state.lock();
@@ -150,7 +151,8 @@ impl Stream {
             (state.frontier, mem::take(&mut state.claims))
         };
         let release = async |claim: Arc<Claim>| {
-            if let Err(error) = claim.release_from(frontier).await {
+            let streams = &handle.0.watch.buffer.streams;
+            if let Err(error) = streams.unless_abandoned(claim.release_from(frontier)).await {
                 // No write is lost, but readers cannot tell that.
                 handle.note_lost_claim(error, frontier.max(claim.range().start)..claim.range().end);
             }
@@ -166,7 +168,7 @@ impl Stream {
         };
         // The furthest go first, so that what is left of a gap always follows a write, where a rerun looks for it.
         for gaps in blocks.into_iter().flatten().rev() {
-            if let Err(error) = gaps.release().await {
+            if let Err(error) = handle.0.watch.buffer.streams.unless_abandoned(gaps.release()).await {
                 return handle.note_lost_claim(error, gaps.claim.range());
             }
         }
@@ -216,8 +218,8 @@ impl Stream {
         let departure = state.backlog.depart(range.clone());
         let (stream, owner) = (self.clone(), handle.clone());
         handle.0.watch.session.host.detach(async move {
-            let has_failed =
-                flush.await.map_err(|error| owner.note_lost_claim(error, range.clone())).is_err();
+            let outcome = owner.0.watch.buffer.streams.unless_abandoned(flush).await;
+            let has_failed = outcome.map_err(|error| owner.note_lost_claim(error, range.clone())).is_err();
             // The descriptor must be closed by the time that its stream has ended.
             drop(owner);
             let state = &mut *stream.state.lock();

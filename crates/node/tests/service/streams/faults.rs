@@ -14,6 +14,29 @@ pub(super) async fn die_while_buffering(site: &Site, holder: &Client, start: u64
     file
 }
 
+/// Cuts a node off from every daemon while `work` runs.
+pub(super) async fn cut_off<T>(site: &Site, name: &str, work: impl Future<Output = T>) -> T {
+    let (node, daemons) = (site.world.node(name), site.nodes.keys().map(|name| site.world.node(name)));
+    daemons.clone().for_each(|daemon| site.world.cut(&node, &daemon));
+    let outcome = work.await;
+    node.reset_connections(1.0);
+    daemons.for_each(|daemon| site.world.mend(&node, &daemon));
+    outcome
+}
+
+/// No storage server has room for a flush while `work` runs. The holder is paused until they have noticed that.
+pub(super) async fn with_full_disks<T>(site: &Site, holder: &str, work: impl Future<Output = T>) -> T {
+    let servers = site.nodes.keys().filter(|name| name.starts_with('s')).map(|name| site.world.node(name));
+    site.world.node(holder).pause();
+    servers.clone().for_each(|server| server.set_capacity(server.used() + (400 << 10)));
+    sleep(seconds(10)).await;
+    site.world.node(holder).resume();
+    let outcome = work.await;
+    servers.for_each(|server| server.set_capacity(simhost::Node::DEFAULT_CAPACITY));
+    sleep(seconds(10)).await;
+    outcome
+}
+
 #[test]
 fn a_dead_holders_buffered_bytes_fail_to_read_and_the_size_covers_them() {
     with_two_clients(async |site, holder, other| {
@@ -142,15 +165,56 @@ fn a_flush_that_fails_fails_the_sync_and_leaves_its_bytes_unreadable() {
     with_two_clients(async |site, _, other| {
         let file =
             open(&site.client_with("hasty", Options { deadline: seconds(5), ..write_behind() }).await).await;
-        buffer(&file, 0..MIB / 2).await;
-        let (hasty, daemons) =
-            (site.world.node("hasty"), site.nodes.keys().map(|name| site.world.node(name)));
-        daemons.clone().for_each(|daemon| site.world.cut(&hasty, &daemon));
+        buffer(&file, 0..3 * MIB / 2).await;
+        with_full_disks(site, "hasty", sleep(seconds(30))).await;
         file.sync().await.unwrap_err();
-        site.world.node("hasty").reset_connections(1.0);
-        daemons.for_each(|daemon| site.world.mend(&hasty, &daemon));
         file.write(MIB / 2, b"more").await.unwrap_err();
         assert!(matches!(open(&other).await.read(MIB / 4, 1).await, Err(Error::ClaimLost(_))));
+    });
+}
+
+#[test]
+fn buffered_bytes_outlast_disks_that_are_full_for_less_than_the_deadline() {
+    with_two_clients(async |site, holder, other| {
+        let file = open(&holder).await;
+        buffer(&file, 0..3 * MIB / 2).await;
+        assert!(matches!(with_full_disks(site, "holder", file.sync()).await, Err(Error::Full)));
+        file.sync().await.unwrap();
+        assert_same(&read_all(&open(&other).await).await, &pattern(0, 0..3 * MIB / 2));
+    });
+}
+
+#[test]
+fn buffered_bytes_outlast_an_outage_of_any_length_and_only_the_calls_that_wait_fail() {
+    with_two_clients(async |site, _, other| {
+        let hasty = site.client_with("hasty", Options { deadline: seconds(5), ..write_behind() }).await;
+        let file = open(&hasty).await;
+        buffer(&file, 0..MIB / 2).await;
+        cut_off(site, "hasty", async {
+            sleep(4 * LEASE_TIME).await;
+            assert!(matches!(file.sync().await, Err(Error::Unavailable)));
+            assert!(matches!(hasty.sync_all().await, Err(Error::Unavailable)));
+            assert!(matches!(file.drain_for_close().await, Err(Error::Unavailable)));
+        })
+        .await;
+        sleep(LEASE_TIME).await;
+        let reader = other.open_for(file.id(), Access::READ).await.unwrap();
+        assert_same(&read_all(&reader).await, &pattern(0, 0..MIB / 2));
+        file.sync().await.unwrap();
+        hasty.sync_all().await.unwrap();
+    });
+}
+
+#[test]
+fn a_client_that_ends_during_an_outage_gives_its_buffered_bytes_up_at_the_deadline() {
+    with_two_clients(async |site, _, other| {
+        let hasty = site.client_with("hasty", Options { deadline: seconds(5), ..write_behind() }).await;
+        let file = open(&hasty).await;
+        buffer(&file, 0..MIB / 2).await;
+        cut_off(site, "hasty", hasty.shutdown()).await;
+        sleep(2 * LEASE_TIME).await;
+        let reader = other.open_for(file.id(), Access::READ).await.unwrap();
+        assert!(matches!(reader.read(MIB / 4, 1).await, Err(Error::ClaimLost(_))));
     });
 }
 
@@ -185,6 +249,36 @@ fn a_frozen_holder_that_accepts_a_write_beneath_a_rivals_fails_its_sync() {
             assert_eq!(outcome.is_ok(), is_synced);
         });
     }
+}
+
+#[test]
+fn a_holder_whose_sessions_end_with_their_epoch_does_not_take_a_later_write_for_an_earlier_one() {
+    scenario(async |site| {
+        start(site, "2+2").await;
+        let options = Options { trusts_clocks: false, ..write_behind() };
+        let (file, rival) = (
+            open(&site.client_with("virtual", options).await).await,
+            open(&site.client("other").await).await,
+        );
+        buffer(&file, 0..MIB).await;
+        // Its flush is still on its way when the rival's write is done.
+        site.world.node("virtual").set_link_rate(Some(4 * MIB));
+        let (mut end, fence) = (MIB, site.client("fencer").await);
+        let writes = async {
+            loop {
+                let is_accepted = file.try_stream(end, b"x").unwrap();
+                is_accepted.then_some(())?;
+                end += 1;
+                sleep(seconds(1) / 100).await;
+            }
+        };
+        let groups = file.layout().groups.clone();
+        let fencing = fence.meta().call(client::namespace::Fence { file: file.id(), groups });
+        let (None::<()>, Ok(_)) = futures::join!(writes, fencing) else { panic!("no fence") };
+        rival.write(end - 1, b"y").await.unwrap();
+        file.sync().await.unwrap();
+        assert_same(&rival.read(end - 1, 9).await.unwrap(), b"y");
+    });
 }
 
 #[test]

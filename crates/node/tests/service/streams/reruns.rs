@@ -3,7 +3,7 @@
 use client::Error;
 use client::namespace::{LEASE_TIME, Lock, LockFamily, LockMode, LockOwner};
 
-use super::faults::die_while_buffering;
+use super::faults::{cut_off, die_while_buffering, with_full_disks};
 use super::*;
 
 fn lock(mode: LockMode, bytes: Range<u64>) -> Lock {
@@ -15,16 +15,6 @@ fn lock(mode: LockMode, bytes: Range<u64>) -> Lock {
         pid: 0,
         uid: 0,
     }
-}
-
-/// Cuts a node off from every daemon while `work` runs.
-async fn cut_off<T>(site: &Site, name: &str, work: impl Future<Output = T>) -> T {
-    let (node, daemons) = (site.world.node(name), site.nodes.keys().map(|name| site.world.node(name)));
-    daemons.clone().for_each(|daemon| site.world.cut(&node, &daemon));
-    let outcome = work.await;
-    node.reset_connections(1.0);
-    daemons.for_each(|daemon| site.world.mend(&node, &daemon));
-    outcome
 }
 
 #[test]
@@ -50,6 +40,48 @@ fn a_node_that_does_not_write_behind_cannot_publish_a_file_with_a_lost_claim() {
 }
 
 #[test]
+fn a_directory_with_a_lost_claim_below_it_cannot_be_renamed_and_others_can() {
+    // The service searches a small tree itself, and a large one by way of the files that have writers.
+    for bystanders in [0, 300] {
+        scenario(async |site| {
+            start(site, "2+2").await;
+            let holder = site.client_with("holder", write_behind()).await;
+            let (other, third) = (site.client("other").await, site.client("third").await);
+            let create = async |client: &Client, path: &str| {
+                client.create_path(path, OpenOptions::default()).await.unwrap()
+            };
+            let rename = async |from: &str, to: &str| {
+                other.rename(ROOT, from.as_bytes(), ROOT, to.as_bytes(), RenameMode::Replace).await
+            };
+            let mut idle = Vec::new();
+            for directory in ["sound", "new", "new/rank"] {
+                other.mkdir_path(directory).await.unwrap();
+            }
+            for nth in 0..bystanders {
+                idle.push(create(&third, &format!("sound/{nth}")).await);
+                create(&other, &format!("new/{nth}")).await;
+            }
+            let (saved, lost) = (create(&holder, "sound/f").await, create(&holder, "new/rank/f").await);
+            buffer(&saved, 0..MIB / 2).await;
+            rename("sound", "published").await.unwrap();
+            buffer(&lost, 0..MIB / 2).await;
+            site.world.node("holder").kill();
+
+            for _before_and_after_its_lease in 0..2 {
+                assert!(matches!(rename("new", "checkpoint").await, Err(Error::ClaimLost(WARM_UP))));
+                sleep(2 * LEASE_TIME).await;
+            }
+            other.truncate(lost.id(), MIB).await.unwrap();
+            assert!(matches!(rename("new", "checkpoint").await, Err(Error::ClaimLost(WARM_UP))));
+            rename("published", "old").await.unwrap();
+            assert_same(&read_all(&other.open(saved.id()).await.unwrap()).await, &pattern(0, 0..MIB / 2));
+            other.truncate(lost.id(), WARM_UP).await.unwrap();
+            rename("new", "checkpoint").await.unwrap();
+        });
+    }
+}
+
+#[test]
 fn a_truncate_that_leaves_lost_bytes_does_not_let_the_file_be_published() {
     with_two_clients(async |site, holder, other| {
         let file = die_while_buffering(site, &holder, 0).await;
@@ -65,19 +97,26 @@ fn a_truncate_that_leaves_lost_bytes_does_not_let_the_file_be_published() {
 }
 
 #[test]
-fn lost_bytes_are_zeros_only_to_a_successor_that_has_write_locked_a_range_and_must_write_them_back() {
+fn lost_bytes_are_zeros_only_to_a_successors_rank_that_has_write_locked_a_range_and_must_write_them_back() {
     with_two_clients(async |site, holder, other| {
         let survivor = open(&other).await;
         die_while_buffering(site, &holder, 0).await;
         sleep(2 * LEASE_TIME).await;
         let is_refused =
             async |file: &Handle| matches!(file.read(0, MIB as usize / 4).await, Err(Error::ClaimLost(_)));
+        survivor.set_may_sieve(true);
         survivor.lock(lock(LockMode::Exclusive, 0..MIB / 4)).await.unwrap();
         assert!(is_refused(&survivor).await);
         drop(survivor);
         sleep(seconds(1)).await;
 
-        let rerun = open(&site.client("third").await).await;
+        let third = site.client("third").await;
+        let (database, rerun) = (open(&third).await, open(&third).await);
+        database.lock(lock(LockMode::Exclusive, 0..MIB / 4)).await.unwrap();
+        assert!(is_refused(&database).await);
+        database.unlock(LockFamily::Range, LockOwner(1), Lock::EVERYTHING).await.unwrap();
+
+        rerun.set_may_sieve(true);
         rerun.write(MIB / 8, &pattern(2, MIB / 8..MIB / 8 + CALL)).await.unwrap();
         assert!(is_refused(&rerun).await);
         rerun.lock(lock(LockMode::Shared, 0..MIB / 4)).await.unwrap();
@@ -95,6 +134,8 @@ fn lost_bytes_are_zeros_only_to_a_successor_that_has_write_locked_a_range_and_mu
         assert_same(&rerun.read(0, MIB as usize / 4).await.unwrap(), &expected);
         assert!(is_refused(&open(&other).await).await, "the bytes stay lost for others");
         assert!(matches!(rerun.sync().await, Err(Error::ClaimLost(WARM_UP))));
+        let unlock = rerun.unlock(LockFamily::Range, LockOwner(1), Lock::EVERYTHING);
+        assert!(matches!(unlock.await, Err(Error::ClaimLost(WARM_UP))));
         rerun.write(0, &expected).await.unwrap();
         rerun.sync().await.unwrap();
     });
@@ -109,6 +150,7 @@ fn a_rerun_waits_for_the_dead_holder_once_and_not_for_each_of_its_claims() {
         sleep(seconds(1)).await;
         site.world.node("holder").kill();
         let (rerun, began) = (open(&other).await, site.world.elapsed());
+        rerun.set_may_sieve(true);
         for start in (16..32).map(|nth| nth * MIB) {
             rerun.lock(lock(LockMode::Exclusive, start..start + 1)).await.unwrap();
             assert_eq!(rerun.read(start, 1).await.unwrap(), [0].as_slice());
@@ -122,18 +164,18 @@ fn a_rerun_ends_the_claims_that_a_live_node_could_not_close() {
     with_two_clients(async |site, _, other| {
         let hasty = site.client_with("hasty", Options { deadline: seconds(2), ..write_behind() }).await;
         let file = open(&hasty).await;
-        buffer(&file, 0..MIB / 2).await;
-        cut_off(site, "hasty", file.sync()).await.unwrap_err();
-        sleep(seconds(5)).await;
+        buffer(&file, 0..3 * MIB / 2).await;
+        with_full_disks(site, "hasty", sleep(seconds(30))).await;
+        file.sync().await.unwrap_err();
         hasty.rename(ROOT, b"f", ROOT, b"checkpoint", RenameMode::Replace).await.unwrap_err();
         hasty.sync_all().await.unwrap_err();
         drop(file);
         sleep(seconds(1)).await;
 
         let rerun = open(&other).await;
-        write(&rerun, 2, 0..MIB / 2, MIB).await;
+        write(&rerun, 2, 0..3 * MIB / 2, MIB).await;
         rerun.sync().await.unwrap();
-        assert_same(&read_all(&rerun).await, &pattern(2, 0..MIB / 2));
+        assert_same(&read_all(&rerun).await, &pattern(2, 0..3 * MIB / 2));
         hasty.sync_all().await.unwrap();
     });
 }
