@@ -33,10 +33,10 @@ struct Options {
     /// Bend the plans toward seats and votes that change hands, compactions, and short deadlines.
     #[arg(long, conflicts_with = "sabotage")]
     bent: bool,
-    /// Buffer the files in every seed, and not only in a fifth of them.
+    /// Buffer the files in every seed, and not only in some.
     #[arg(long, conflicts_with_all = ["sabotage", "bent"])]
     buffered: bool,
-    /// Have the clients write behind in every seed.
+    /// Have the clients write behind in every seed, and not only in half of them.
     #[arg(long, conflicts_with_all = ["sabotage", "buffered", "lasting", "operations"])]
     write_behind: bool,
     /// In place of a storm, give the network one fault that lasts, and demand that every call succeeds meanwhile.

@@ -20,8 +20,14 @@ pub(crate) const IMPATIENCE: Duration = Duration::from_secs(2);
 const WIDE_CODES: [(u32, &str); 4] = [(2, "8+3"), (2, "12+3"), (1, "12+4"), (2, "16+4")];
 const WIDE_SHARE: f64 = 0.06;
 /// Codes with spare seats: with no core, with a core that any k + 1 seats meet, and with one that they need not.
-const SPARE_CODES: [(u32, &str); 5] = [(2, "4+2+1"), (2, "6+2+1"), (4, "6+2+3"), (1, "8+3+4"), (1, "16+4+8")];
-const SPARE_SHARE: f64 = 0.05;
+const SPARE_CODES: [(u32, &str); 5] =
+    [(20, "4+2+1"), (8, "6+2+1"), (12, "6+2+3"), (2, "8+3+4"), (1, "16+4+8")];
+/// The share of seeds with each of the shipped defaults: spare seats, write-behind and the read cache. Each has a draw of its own.
+const DEFAULT_SHARE: f64 = 0.5;
+/// Buffered files go with neither write-behind nor the read cache. This is their share of the other seeds.
+const BUFFERED_SHARE: f64 = 0.6;
+/// A cluster that has lost a server must be whole again well within a check's patience.
+const LONG_GRACE_MAX: Duration = Duration::from_secs(150);
 /// A block of 4 KiB then takes about a millisecond.
 const SLOW_DISK_RATE: u64 = 4 << 20;
 /// The share of seeds whose cluster changes its code.
@@ -45,6 +51,8 @@ pub struct Plan {
     /// Whether the daemons' logs, pages and messages are so small that short runs fill them. If not, they are as shipped.
     pub(crate) shrunken: bool,
     pub(crate) grace: Duration,
+    /// The long grace is so many times the usual one, up to [`LONG_GRACE_MAX`]. Faults outlast only the shortest.
+    pub(crate) long_graces: f64,
     pub(crate) snapshot_every: u64,
     pub(crate) settle_after: Duration,
     pub(crate) compact_after: Duration,
@@ -107,11 +115,11 @@ pub struct Plan {
 }
 
 impl Plan {
-    /// Any plan in which no client writes behind.
+    /// Any plan.
     pub fn draw(dice: &Dice) -> Self {
         let codes = match dice.word() as f64 / u64::MAX as f64 {
             ..WIDE_SHARE => Some(&WIDE_CODES[..]),
-            draw if draw < WIDE_SHARE + SPARE_SHARE => Some(&SPARE_CODES[..]),
+            draw if draw < WIDE_SHARE + DEFAULT_SHARE => Some(&SPARE_CODES[..]),
             _ => None,
         };
         Self::draw_with_code(dice, codes.map(|codes| dice.weighted(codes).parse().expect("a valid code")))
@@ -129,12 +137,17 @@ impl Plan {
         };
         let plan = if dice.chance(0.3) { plan.with_defaults() } else { plan }.with_shipped_timers();
         let plan = if dice.chance(MIXED_SHARE) { plan.with_other_codes(dice) } else { plan };
-        let plan = Self { buffered: dice.chance(0.2), kill_share: dice.pick(&KILL_SHARES), ..plan };
-        let plan = Self { bloat_budget: plan.compact_slack * 256, ..plan };
-        // About half of all plans. A draw of its own would change the run of every seed.
-        let plan = Self { trusts_clocks: plan.bursts.is_multiple_of(2), relays: plan.bursts % 4 < 2, ..plan };
-        let has_read_cache = !plan.buffered && plan.bursts.is_multiple_of(3);
-        plan.with_read_cache(has_read_cache)
+        let [has_read_cache, writes_behind] = [(); 2].map(|()| dice.chance(DEFAULT_SHARE));
+        let plan = Self {
+            buffered: dice.chance(BUFFERED_SHARE),
+            kill_share: dice.pick(&KILL_SHARES),
+            bloat_budget: plan.compact_slack * 256,
+            long_graces: dice.pick(&[1.5, 4.0, 15.0]),
+            trusts_clocks: dice.chance(0.5),
+            relays: dice.chance(0.5),
+            ..plan
+        };
+        if writes_behind { plan.written_behind() } else { plan }.with_read_cache(has_read_cache)
     }
 
     /// The same plan, with a read cache and no buffered files if `is_wanted`. The smallest caches cannot hold a whole file.
@@ -173,22 +186,29 @@ impl Plan {
             self.faults.push((8, Fault::Silence));
             self.twin_loss |= dice.chance(0.4);
         }
-        // Writers choose among seats by speed. A draw of its own would change the run of every seed.
-        if code.spares() > 0 && self.bursts.is_multiple_of(3) {
+        // Writers choose among seats by speed.
+        if code.spares() > 0 && dice.chance(0.33) {
             self.slow_disk_rate = Some(SLOW_DISK_RATE);
         }
         let (chunk, span) = (scale(self.chunk.into()) as u32, scale(self.span));
         Self { code, servers: code.n().max(MIN_DOMAINS) + spares, chunk, span, ..self }
     }
 
+    /// Any plan with a narrow code, in which no client writes behind. Such seeds are the quickest, and have the strictest checker.
+    pub fn draw_synchronous(dice: &Dice) -> Self {
+        let mut plan = Self::draw_with_code(dice, None);
+        plan.faults.retain(|&(_, fault)| fault != Fault::HolderLoss);
+        Self { writes_behind: false, ..plan }
+    }
+
     /// Any plan in which files are buffered.
     pub fn draw_buffered(dice: &Dice) -> Self {
-        Self { buffered: true, read_cache: None, ..Self::draw(dice) }
+        Self { buffered: true, read_cache: None, ..Self::draw_synchronous(dice) }
     }
 
     /// The same plan, with clients that write behind. Its files are long enough for a stream to cross several chunks.
     pub fn written_behind(mut self) -> Self {
-        if !self.gentle {
+        if !self.gentle && !self.writes_behind {
             let others: u32 = self.faults.iter().map(|(weight, _)| weight).sum();
             self.faults.push((others / 2 + 1, Fault::HolderLoss));
         }
@@ -288,6 +308,7 @@ impl Plan {
             chunk,
             shrunken: true,
             grace: Duration::from_secs(dice.pick(&[3, 6, 15, 60])),
+            long_graces: 1.5,
             snapshot_every: dice.pick(&[8, 50, 20_000]),
             settle_after: Duration::from_secs(dice.pick(&[3, 15])),
             compact_after: Duration::from_millis(dice.pick(&[50, 500, 5000])),
@@ -351,8 +372,8 @@ impl Plan {
     pub(crate) fn tuning(&self) -> node::Tuning {
         let mut tuning = node::Tuning::default();
         tuning.cluster.grace = self.grace;
-        // Faults outlast it only where the grace is short. A cluster that has lost a server is whole again well within a check's patience.
-        tuning.cluster.long_grace = Some(self.grace * 3 / 2);
+        let longest = LONG_GRACE_MAX.max(self.grace * 3 / 2);
+        tuning.cluster.long_grace = Some(self.grace.mul_f64(self.long_graces).min(longest));
         tuning.cluster.unit = self.unit;
         tuning.store.trusts_clock = self.trusts_clocks;
         tuning.store.relays = self.relays;

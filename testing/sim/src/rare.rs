@@ -44,8 +44,6 @@ const OUT_OF_REACH: &[(Cue, &str)] = &[
     (Cue::NoTimeToDecode, "needs a long queue of rebuilds; staged in the node's tests of rebuilds"),
     (Cue::OutdatedVoterElected, "needs `stripeline recover`, which only `--restores` runs"),
     (Cue::RecoveredFromABackup, "only `--restores` draws it"),
-    (Cue::RerunOverALostClaim, "only `--write-behind` draws it"),
-    (Cue::WriteBufferedUnderAClaim, "only `--write-behind` draws it"),
     (Cue::RecordsRefused, "needs rot in both copies of something: about 1 seed in 500"),
     (Cue::SalvagedFromDamagedCopies, "needs m + 1 damaged fragments of one record; staged in disks.rs"),
     (Cue::ServiceReminded, "drawn seeds restore no backup; staged in restores.rs"),

@@ -219,7 +219,7 @@ pub fn spring(rule: Sabotage, seed: u64) -> Report {
             stage(seed, Tracing::Off, read_caches::plan, read_caches::overwrites)
         }
         Sabotage::CachedBytesOverRecall | Sabotage::CachedBytesUnconfirmed => {
-            simulate(seed, Tracing::Off, |dice| Plan::draw(dice).with_read_cache(true))
+            simulate(seed, Tracing::Off, |dice| Plan::draw_synchronous(dice).with_read_cache(true))
         }
         Sabotage::MoveBeforeClaims => {
             use crate::scenarios::moves;
@@ -258,7 +258,7 @@ pub fn spring(rule: Sabotage, seed: u64) -> Report {
             stage(seed, Tracing::Off, late_calls::plan, trouble)
         }
         Sabotage::TruncateUnderBuffers => stage(seed, Tracing::Off, permits::plan, permits::truncate_by_name),
-        _ => simulate(seed, Tracing::Off, Plan::draw),
+        _ => simulate(seed, Tracing::Off, Plan::draw_synchronous),
     }
 }
 

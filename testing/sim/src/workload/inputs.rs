@@ -3,12 +3,15 @@
 //! It uses one file, as jobs use an input: it mostly reads, through descriptors that it may keep for long. Now and then it opens the
 //! file for writing, changes it and closes it at once, or replaces it.
 
-use client::namespace::Access;
+use checker::Call;
+use client::Error;
+use client::namespace::{Access, Refusal};
 use simhost::Dice;
 use tokio::sync::watch;
 use tokio::time::sleep;
 
 use super::{Deed, Worker};
+use crate::excuses::effective_since;
 
 /// The file's name.
 pub(super) const INPUT: &str = "input";
@@ -30,10 +33,20 @@ impl Worker {
         }
     }
 
-    /// Opens a file as a mount does, by a lookup and then its id. An error needs no excuse, because the file may be deleted in between.
+    /// Opens a file as a mount does, by a lookup and then its id. It may be gone by then, if its name was removed meanwhile.
     pub(crate) async fn open_existing(&mut self, name: &str) -> Option<()> {
         let (began, id) = (self.workload.0.world.elapsed(), self.lookup_id(name).await?);
-        (self.open, self.opened) = (Some(self.client.open_for(id, self.access).await.ok()?), began);
+        let is_unlinked = || {
+            let history = &self.workload.0.ledger.lock().history;
+            effective_since(history, began).any(|it| it.call == Call::Unlink { name: name.into() })
+        };
+        let open = async {
+            match self.client.open_for(id, self.access).await {
+                Err(Error::Stale | Error::Refused(Refusal::NotFound)) if is_unlinked() => Ok(None),
+                opened => opened.map(Some),
+            }
+        };
+        (self.open, self.opened) = (Some(self.judged("an open", open).await??), began);
         Some(())
     }
 
