@@ -3,10 +3,16 @@
 //! A round counts for a caller only if it began after the caller asked. Rounds normally run one at a time, so a busy leader
 //! needs few. But a caller would then wait for two round trips: the one that it just missed, and its own. So when a round is
 //! slow and cheap, the next may begin beside it (`journal/slow-confirmations.md`).
+//!
+//! The callers who arrive between the starts of two rounds form a *cohort*. Only one of them follows the rounds, and the others are
+//! woken once, when they have their proof. A busy leader has a thousand such callers, and to wake one costs it several microseconds.
 
+use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::sync::watch;
+use parking_lot::Mutex;
+use tokio::sync::{Notify, SetOnce};
 use tokio::time::timeout;
 
 /// A round that has run for this long no longer holds up the next. So at most 50 slow rounds begin in a second.
@@ -14,17 +20,27 @@ const OVERLAP_AFTER: Duration = Duration::from_millis(20);
 
 /// The rounds of one kind, which are numbered from 1.
 pub struct SharedRounds {
-    state: watch::Sender<State>,
+    state: Mutex<State>,
+    /// Raised when a round has become slow or has ended.
+    phase_changed: Notify,
     may_overlap: bool,
 }
 
 #[derive(Default)]
 struct State {
     begun: u64,
-    /// The highest number of a round that has passed.
-    passed: u64,
     /// That of round `begun`.
     phase: Phase,
+    /// The cohorts that have no proof yet, by the last round that is too early for each.
+    cohorts: BTreeMap<u64, Arc<Cohort>>,
+}
+
+#[derive(Default)]
+struct Cohort {
+    /// Set when a late enough round has passed.
+    proof: SetOnce<()>,
+    /// Held by the caller who runs a round for the others, or waits to do so.
+    turn: tokio::sync::Mutex<()>,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -36,10 +52,13 @@ enum Phase {
 }
 
 impl State {
-    /// Whether a caller who cannot use round `too_early`, or any before it, should run one now.
-    fn wants_round(&self, too_early: u64) -> bool {
-        self.passed <= too_early
-            && (self.phase == Phase::Over || self.phase == Phase::Slow && self.begun == too_early)
+    /// Begins a round, if a caller who cannot use round `too_early` or any before it should run one now.
+    fn try_begin(&mut self, too_early: u64) -> Option<u64> {
+        let is_due = self.phase == Phase::Over || self.phase == Phase::Slow && self.begun == too_early;
+        (is_due && self.cohorts.contains_key(&too_early)).then(|| {
+            (self.begun, self.phase) = (self.begun + 1, Phase::Young);
+            self.begun
+        })
     }
 }
 
@@ -52,14 +71,17 @@ struct Running<'a> {
 
 impl Running<'_> {
     fn enter(&self, phase: Phase) {
-        self.rounds.state.send_modify(|state| {
-            if self.has_passed {
-                state.passed = state.passed.max(self.number);
-            }
+        let proved = {
+            let state = &mut *self.rounds.state.lock();
             if state.begun == self.number {
                 state.phase = phase;
             }
-        });
+            Vec::from_iter(state.cohorts.extract_if(..self.number, |_, _| self.has_passed))
+        };
+        for (_, cohort) in proved {
+            cohort.proof.set(()).expect("a cohort leaves the list once");
+        }
+        self.rounds.phase_changed.notify_waiters();
     }
 }
 
@@ -72,12 +94,12 @@ impl Drop for Running<'_> {
 impl SharedRounds {
     /// For rounds that cost the other nodes next to nothing.
     pub fn overlapping() -> Self {
-        Self { state: Default::default(), may_overlap: true }
+        Self { may_overlap: true, ..Self::one_at_a_time() }
     }
 
     /// For rounds that make the other nodes store something. Those nodes may be what is slow, and more rounds would only queue there.
     pub fn one_at_a_time() -> Self {
-        Self { state: Default::default(), may_overlap: false }
+        Self { state: Mutex::default(), phase_changed: Notify::new(), may_overlap: false }
     }
 
     /// Gives `None` once another caller's round has passed. Otherwise it runs `round`, and gives the outcome.
@@ -86,7 +108,18 @@ impl SharedRounds {
         round: impl Future<Output = T>,
         passes: impl FnOnce(&T) -> bool,
     ) -> Option<T> {
-        let mut running = self.take_turn().await?;
+        let (too_early, cohort) = {
+            let state = &mut *self.state.lock();
+            // Rounds that keep failing would otherwise leave a cohort each.
+            state.cohorts.retain(|_, cohort| Arc::strong_count(cohort) > 1);
+            (state.begun, state.cohorts.entry(state.begun).or_default().clone())
+        };
+        let (_turn, number) = tokio::select! {
+            biased;
+            () = cohort.proof.wait() => return None,
+            turn = async { (cohort.turn.lock().await, self.begin(too_early).await) } => turn,
+        };
+        let mut running = Running { rounds: self, number, has_passed: false };
         let mut round = std::pin::pin!(round);
         let outcome = match timeout(OVERLAP_AFTER, &mut round).await {
             Ok(outcome) => outcome,
@@ -101,33 +134,24 @@ impl SharedRounds {
         Some(outcome)
     }
 
-    async fn take_turn(&self) -> Option<Running<'_>> {
-        let mut changes = self.state.subscribe();
-        let too_early = changes.borrow_and_update().begun;
+    async fn begin(&self, too_early: u64) -> u64 {
         loop {
-            let (mut has_passed, mut number) = (false, None);
-            // The start of a round frees no other caller, so it wakes none.
-            self.state.send_if_modified(|state| {
-                has_passed = state.passed > too_early;
-                if state.wants_round(too_early) {
-                    (state.begun, state.phase) = (state.begun + 1, Phase::Young);
-                    number = Some(state.begun);
-                }
-                false
-            });
-            if has_passed || number.is_some() {
-                return number.map(|number| Running { rounds: self, number, has_passed: false });
+            let changed = self.phase_changed.notified();
+            if let Some(number) = self.state.lock().try_begin(too_early) {
+                return number;
             }
-            changes.changed().await.expect("the sender is borrowed");
+            changed.await;
         }
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use std::cell::RefCell;
+    use std::cell::{Cell, RefCell};
 
+    use futures::StreamExt;
     use futures::future::{join, join_all};
+    use futures::stream::FuturesUnordered;
     use tokio::time::{Instant, sleep};
 
     use super::*;
@@ -157,6 +181,24 @@ mod tests {
     async fn those_who_miss_a_slow_round_do_not_wait_for_its_end() {
         let expected = (vec![0, 20, 500], vec![1000, 1020, 1020, 1500]);
         assert_eq!(play(&[0, 1, 2, 500], 1000).await, expected);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_crowd_that_waits_through_slow_rounds_is_woken_once() {
+        const CALLERS: u64 = 1000;
+        let (rounds, polls) = (SharedRounds::overlapping(), Cell::new(0));
+        let call = async |index: u64| {
+            sleep(Duration::from_millis(index / 5)).await;
+            let mut shared = std::pin::pin!(rounds.share(sleep(Duration::from_millis(70)), |()| true));
+            let counted = |context: &mut std::task::Context| {
+                polls.set(polls.get() + 1);
+                shared.as_mut().poll(context)
+            };
+            std::future::poll_fn(counted).await
+        };
+        let calls = FuturesUnordered::from_iter((0..CALLERS).map(call));
+        tokio::task::unconstrained(calls.count()).await;
+        assert!(polls.get() < CALLERS * 21 / 10, "{}", polls.get());
     }
 
     #[tokio::test(start_paused = true)]

@@ -2,7 +2,7 @@
 //! only a check of the mode, which root skips.
 
 use cue::Cue;
-use futures::future::{OptionFuture, join};
+use futures::future::join;
 use protocol::FileId;
 use protocol::namespace::{
     Access, Attributes, Body, Changes, Contents, Create, Credentials, Describe, Grant, Hold, Intent, Open,
@@ -47,6 +47,9 @@ impl Client {
             let turn = self.0.opens.take_turn((self.credentials().uid, id));
             _turn = Box::pin(timeout(self.servers().options().deadline / TURNS_IN_DEADLINE, turn)).await.ok();
         }
+        if _turn.is_some() && only_reads(self.intent(access)) && self.session().spare_hold(id).is_none() {
+            self.session().hold_with_others(id).await;
+        }
         loop {
             if let Some(handle) = Handle::reopen(self, id) {
                 _turn = None;
@@ -77,9 +80,12 @@ impl Client {
     async fn commit_open(&self, id: FileId, access: Access) -> Result<Committed<'_>> {
         let intent = self.intent(access);
         let open = |hold, intent| self.ask(Open { id, access, truncate: false, hold, intent, bar: None });
-        let only_reads = !intent.is_writer && intent.usage(false, false).is_none();
-        let ahead = OptionFuture::from(only_reads.then(|| self.session().hold_ahead_of(id)));
-        match join(self.with_hold(intent, open), ahead).await.0 {
+        let commit = self.with_hold(intent, open);
+        let outcome = match only_reads(intent) {
+            true => self.session().open_alone(join(commit, self.session().hold_ahead_of(id))).await.0,
+            false => commit.await,
+        };
+        match outcome {
             Err(Error::Refused(Refusal::NoSpace)) if self.session().outlast_spares().await => {
                 self.with_hold(intent, open).await
             }
@@ -327,6 +333,10 @@ impl Client {
             }
         }
     }
+}
+
+fn only_reads(intent: Intent) -> bool {
+    !intent.is_writer && intent.usage(false, false).is_none()
 }
 
 /// The last step of every open. It has a token if the service has `admitted` this caller as a writer.

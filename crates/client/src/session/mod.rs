@@ -5,6 +5,7 @@
 
 mod append;
 mod atimes;
+mod batches;
 mod buffer;
 mod changes;
 mod cut_stores;
@@ -102,6 +103,7 @@ pub(crate) struct Session {
     pub inode_leases: Arc<InodeLeases>,
     pub name_cache: NameCache,
     writer_turns: SharedCalls<writers::WriterKey, ()>,
+    reading_opens: batches::Batches<FileId>,
     /// `None` unless [`crate::Options::read_cache`] is set.
     read_cache: Option<Arc<read_cache::ReadCache>>,
     programs: programs::Programs,
@@ -254,6 +256,7 @@ impl Session {
             deadline: servers.options().deadline,
             state: Mutex::new(state),
             writer_turns: SharedCalls::default(),
+            reading_opens: Default::default(),
             lease_news: Notify::new(),
             confirmation_due: Notify::new(),
             closes_due: Notify::new(),

@@ -1,12 +1,15 @@
 //! Holds that no descriptor uses, so that an open for reading need commit nothing.
 //!
 //! A reader's hold on a cached file outlasts its close by a moment. And once files are opened in the order in which they were
-//! made, as by `tar` or `cp -r`, one commit takes holds on the next ones. To the service these are ordinary holds, so every
+//! made, as by `tar` or `cp -r`, one commit takes holds on the next ones. So it does for ranks that each open a file at the same
+//! moment, if the service is slow. To the service these are ordinary holds, so every
 //! rule that protects an open file applies. A recall of the file's inode ends its spare hold.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::convert::Infallible;
 use std::time::Duration;
 
+use futures::FutureExt;
 use protocol::FileId;
 use protocol::allocation::WriterReport;
 use protocol::namespace::{Hold, HoldId, Retake};
@@ -78,15 +81,41 @@ impl Session {
 
     /// Call it for an open for reading that has found no spare hold. It fails silently, because that open would fail too.
     pub async fn hold_ahead_of(&self, file: FileId) {
-        let (cache, mut ahead) = (&self.name_cache, Vec::new());
-        {
-            let state = &mut *self.state.lock();
-            let (Some(lease), runs) = (state.lease, &mut state.spares.runs) else { return };
+        let cache = &self.name_cache;
+        let files = {
+            let runs = &mut self.state.lock().spares.runs;
             let run = runs.iter().position(|&(last, _)| cache.closed_files_after(last, 1) == [file]);
             let length = run.and_then(|run| runs.remove(run)).map_or(0, |(_, length)| length);
             let files = cache.closed_files_after(file, (length / 2 * 16).min(AHEAD_MAX));
             runs.push_front((files.last().copied().unwrap_or(file), length + 1 + files.len()));
             runs.truncate(READERS_MAX);
+            files
+        };
+        self.take_spares(files).await;
+    }
+
+    /// Tries to take a spare hold on a file in a batch, if other opens for reading are waiting for a slow service.
+    pub async fn hold_with_others(&self, file: FileId) {
+        let cache = &self.name_cache;
+        if self.reading_opens.has_company()
+            && cache.slow_round_trip().is_some()
+            && cache.has_closed_file(file)
+        {
+            let batch = self.reading_opens.join(file, AHEAD_MAX, |files| self.take_spares(files).map(Ok));
+            let Ok::<(), Infallible>(()) = Box::pin(batch).await;
+        }
+    }
+
+    /// Commits an open for reading by itself.
+    pub async fn open_alone<T>(&self, open: impl Future<Output = T>) -> T {
+        self.reading_opens.alone(open).await
+    }
+
+    async fn take_spares(&self, files: Vec<FileId>) {
+        let mut ahead = Vec::new();
+        {
+            let state = &mut *self.state.lock();
+            let Some(lease) = state.lease else { return };
             for file in files {
                 if state.files.contains_key(&file) || state.spares.holds.contains_key(&file) {
                     continue;

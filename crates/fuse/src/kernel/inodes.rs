@@ -43,6 +43,8 @@ pub(crate) struct OpenInode {
     pub as_created: Option<client::namespace::Attributes>,
     pub mirror: Option<Arc<OnceCell<Mirror>>>,
     pub truncates: Truncates,
+    /// Each request that may be a step of another open has a clone.
+    pub opening: Arc<()>,
     /// Only a mount that cannot trace everyone has this.
     pub announced: Option<Announced>,
     pub rises: Rises,

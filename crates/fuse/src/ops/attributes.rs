@@ -31,7 +31,7 @@ impl Volume {
         node: INodeNo,
         handle: Option<FileHandle>,
     ) -> Result<Attributes> {
-        let came = Instant::now();
+        let (came, _step) = (Instant::now(), self.note_opening(caller, node));
         self.moves.follow_sighting(caller, file_of(node)).await;
         self.publications.wait_before_locks(caller, file_of(node)).await;
         self.outlast_writes_before_rename(caller).await?;
@@ -147,6 +147,9 @@ impl Volume {
         let joined =
             Box::pin(self.join_truncate(caller, node, changes(wanted), truncated.as_deref())).await?;
         let came = joined.map_or(came, |(_, since)| since);
+        if joined.is_none() && wanted.size.is_some() {
+            Box::pin(self.await_opening_neighbours(node)).await;
+        }
         let changed = match (joined, truncated, origin) {
             (Some((attributes, _)), ..) => Ok(attributes),
             (_, Some(file), Origin::Either(movers)) => {

@@ -10,6 +10,7 @@ pub(crate) mod ioctl;
 pub(crate) mod locks;
 pub(crate) mod lookup;
 mod mapped_quota;
+mod neighbours;
 pub(crate) mod open;
 pub(crate) mod permissions;
 pub(crate) mod recalls;

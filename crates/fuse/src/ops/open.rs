@@ -56,6 +56,7 @@ impl Volume {
         }
         let slot = self.files.opens.reserve(caller)?;
         let inode = self.files.inodes.open(node, flags.acc_mode() != OpenAccMode::O_RDONLY);
+        let _step = self.note_opening(caller, node);
         let client = self.client_for(caller);
         let file = file_of(node);
         let truncate = has(flags, libc::O_TRUNC).then(|| Box::pin(self.files.begin_truncate(node)));

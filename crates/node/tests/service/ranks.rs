@@ -1,6 +1,6 @@
 //! The ranks of a job on one node make the same call at the same moment, and share their requests.
 
-use client::namespace::{Changes, Credentials, Describe, OpenOptions, Permissions, ROOT};
+use client::namespace::{Access, Changes, Cookie, Credentials, Describe, OpenOptions, Permissions, ROOT};
 use client::{Client, Handle, MetaLink};
 use futures::FutureExt;
 use futures::future::{join_all, try_join_all};
@@ -103,6 +103,71 @@ fn a_rank_shares_no_answer_that_was_asked_for_before_its_call() {
             () = change_and_look => {}
             () = keep_asking => {}
         }
+    });
+}
+
+#[test]
+fn ranks_that_each_open_their_own_file_share_lookups_and_commits_only_while_the_service_is_slow() {
+    for (delay, counts_expected) in
+        [(seconds(1) / 50, [1, 1, 2]), (seconds(0), [RANKS as u64, RANKS as u64, 0])]
+    {
+        scenario(async |site| {
+            let link = site.cluster(5).await;
+            let (writer, permissions) = (site.client("writer").await, Permissions::new(0o644, USER, USER));
+            let names = Vec::from_iter((0..RANKS).map(|rank| format!("rank.{rank}")));
+            for name in &names {
+                let made = writer.create(ROOT, name.as_bytes(), permissions, OpenOptions::default()).await;
+                made.unwrap().handle.write(0, name.as_bytes()).await.unwrap();
+            }
+            let client = node(site, "a").await;
+            site.world.set_latency(simhost::Latency { usual: 0, ..simhost::Latency::QUICK });
+            site.world.set_steady_delay(delay);
+            client.stat(ROOT).await.unwrap();
+            let opens = async {
+                let found =
+                    try_join_all(names.iter().map(|name| client.lookup(ROOT, name.as_bytes()))).await?;
+                // In reverse, so that no open takes holds ahead.
+                try_join_all(found.iter().rev().map(|file| client.open_for(file.id, Access::READ))).await
+            };
+            let (counts, handles) = requests_in(&link, ["Find", "Open", "Retake"], opens).await;
+            assert_eq!(counts, counts_expected);
+            for (name, handle) in names.iter().rev().zip(handles.unwrap()) {
+                writer.unlink(ROOT, name.as_bytes()).await.unwrap();
+                sleep(seconds(2)).await;
+                assert_eq!(handle.read(0, 100).await.unwrap(), name);
+                assert!(client.lookup(ROOT, name.as_bytes()).await.is_err());
+            }
+        });
+    }
+}
+
+#[test]
+fn lookups_in_the_order_of_a_listing_fetch_its_recalled_inodes_by_the_page() {
+    const FILES: usize = 300;
+    scenario(async |site| {
+        let link = site.cluster(5).await;
+        let (other, client) = (site.client("other").await, node(site, "a").await);
+        let make = async |index: usize| {
+            let name = index.to_string();
+            other
+                .create(ROOT, name.as_bytes(), Permissions::default(), OpenOptions::default())
+                .await
+                .map(drop)
+        };
+        try_join_all((0..FILES).map(make)).await.unwrap();
+        sleep(seconds(2)).await;
+        let mut entries = client.readdir(ROOT, Cookie::START, 1024).await.unwrap();
+        entries.retain(|entry| entry.cookie > Cookie::DOT_DOT);
+        let chmod = Changes { mode: Some(0o604), ..Changes::default() };
+        try_join_all(entries.iter().map(|entry| other.set_attributes(entry.id, chmod))).await.unwrap();
+        sleep(seconds(2)).await;
+        let look_at_each = async {
+            for entry in &entries {
+                assert_eq!(client.lookup(ROOT, &entry.name).await.unwrap().mode, 0o604);
+            }
+        };
+        let (counts, ()) = requests_in(&link, ["Find"], look_at_each).await;
+        assert_eq!((entries.len(), counts), (FILES, [3]));
     });
 }
 

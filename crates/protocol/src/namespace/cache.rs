@@ -94,7 +94,7 @@ pub enum Want {
 
 impl Want {
     /// The most in one request.
-    pub const MAX: usize = 4;
+    pub const MAX: usize = 64;
 }
 
 /// The reply to [`Cached`].

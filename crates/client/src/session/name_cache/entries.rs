@@ -24,6 +24,8 @@ const LISTING_PAGE: u32 = 256;
 /// A directory's second missing name fetches this many, since it is probably on a search path. It is small, because every
 /// change of those inodes must then recall them.
 const SEARCH_PAGE: u32 = 64;
+/// Fewer entries in a row than this may lack their inodes because those are being changed, and a page would not bring them.
+const UNCACHED_RUN_MIN: usize = 32;
 
 #[derive(Default)]
 pub(super) struct Entries {
@@ -237,6 +239,7 @@ impl Entries {
             let is_searched = |it: &Directory| !it.missing.is_empty() && it.listed_to == Cookie::START;
             let page = Want::Page(List { directory: place.parent, after: Cookie::START, limit: SEARCH_PAGE });
             let page = self.directories.get(&place.parent).is_some_and(is_searched).then_some(page);
+            let page = page.or_else(|| self.page_ahead_of(place).map(Want::Page));
             read([Want::Name(place.clone())].into_iter().chain(page).collect())
         };
         Some(match request {
@@ -269,6 +272,19 @@ impl Entries {
             Request::Open(call) if call.truncate || call.intent.is_writer => self.change(&[], Some(call.id)),
             _ => return None,
         })
+    }
+
+    /// The page that follows a name, if a program seems to be going through a listing whose inodes are no longer cached.
+    ///
+    /// For example, `find` reads 100,000 names before it looks at any, and the leases on the first have been recalled by then.
+    fn page_ahead_of(&self, place: &Place) -> Option<List> {
+        let directory = self.directories.get(&place.parent)?;
+        let cookie = *directory.cookies.get(&place.name).filter(|&&cookie| cookie < directory.listed_to)?;
+        let is_cached = |(_, entry): (_, &Entry)| self.inodes.contains_key(&entry.id);
+        let previous = directory.entries.range(..cookie).next_back().filter(|it| *it.0 > Cookie::DOT_DOT)?;
+        let uncached = directory.entries.range(cookie..).take(UNCACHED_RUN_MIN).filter(|&it| !is_cached(it));
+        let page = List { directory: place.parent, after: cookie, limit: LISTING_PAGE };
+        (is_cached(previous) && uncached.count() == UNCACHED_RUN_MIN).then_some(page)
     }
 
     fn change(&self, places: &[&Place], inode: Option<FileId>) -> Plan {

@@ -21,14 +21,18 @@ use host::Host;
 use parking_lot::Mutex;
 use protocol::namespace::{
     CACHE_TERM, CacheReport, CacheUpdate, CacheVersion, Credentials, Holder, Inode, LeaseId, Request, Serial,
-    Term,
+    Term, Want,
 };
 use protocol::{FileId, Sabotage, sabotaged};
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
 use super::SharedCalls;
+use super::batches::Batches;
 use entries::Entries;
+
+/// A service that takes this long over a question is overloaded, or far away.
+const SLOW_ROUND_TRIP: Duration = Duration::from_millis(10);
 
 /// Has the kernel forget these inodes, or all. It returns what is left to wait for, if anything.
 pub type OnDrop = Box<dyn Fn(Option<&[FileId]>) -> Option<BoxFuture<'static, ()>> + Send + Sync>;
@@ -45,6 +49,7 @@ pub struct NameCache {
     confirming: tokio::sync::Mutex<()>,
     /// The questions that the cache could not answer, by their encoding and their user's.
     questions: SharedCalls<Bytes, Option<Bytes>>,
+    lookups: Batches<Want>,
 }
 
 #[derive(Default)]
@@ -70,6 +75,8 @@ struct State {
     offered: Option<Sent>,
     /// When a call last came. None while the client wants no term.
     used: Option<Instant>,
+    /// How long the service took over the last question or confirmation.
+    round_trip: Duration,
 }
 
 /// A time by both clocks. The first stops while the machine is suspended.
@@ -97,8 +104,8 @@ impl State {
 
 impl NameCache {
     pub(super) fn new(host: &Host, trusts_clocks: bool) -> Self {
-        let (state, on_drop, work_due, confirming, questions) = Default::default();
-        Self { host: host.clone(), trusts_clocks, state, on_drop, work_due, confirming, questions }
+        let (state, on_drop, work_due, confirming, questions, lookups) = Default::default();
+        Self { host: host.clone(), trusts_clocks, state, on_drop, work_due, confirming, questions, lookups }
     }
 
     /// Turns the cache on. No change of an inode is committed during the term before `on_drop` has ended for it.
@@ -116,6 +123,11 @@ impl NameCache {
     /// What is left of the term.
     pub fn term_left(&self) -> Option<Duration> {
         self.left_of(&self.state.lock())
+    }
+
+    /// How long the service has last taken to answer, if that makes it worth waiting for other callers in order to share a request.
+    pub fn slow_round_trip(&self) -> Option<Duration> {
+        Some(self.state.lock().round_trip).filter(|&it| it >= SLOW_ROUND_TRIP)
     }
 
     /// Whether the cache has this file, as one that nobody writes or would buffer. It may be out of date.

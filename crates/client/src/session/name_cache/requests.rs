@@ -9,7 +9,7 @@ use futures::FutureExt;
 use protocol::FileId;
 use protocol::namespace::{
     Answer, CACHE_TERM_AT_LEADER, CacheErrand, Cached, CachedReply, Credentials, Describe, Find, FindLeased,
-    Holder, Inode, LeaseError, Origin, Place, Refusal, Request, Serial, UNWRITTEN_TIMEOUT,
+    Holder, Inode, LeaseError, Origin, Place, Refusal, Request, Serial, UNWRITTEN_TIMEOUT, Want,
 };
 use protocol::wire::{self, Call};
 use serde::de::DeserializeOwned;
@@ -155,10 +155,17 @@ impl Session {
             if let Some(reply) = self.confirmed_answer(caller, request).await? {
                 return Ok(Some(reply));
             }
+            if let Some(reply) = self.batched_answer(caller, request).await? {
+                return Ok(Some(reply));
+            }
             let Some(plan) = self.name_cache.state.lock().entries.plan(request) else { return Ok(None) };
             // A lease on a place must be dated after all the callers that will share it: see `InodeLeases::keep_place`.
             let encoded = wire::encode(&with_serial(request, || self.inode_leases.now()));
-            self.send_cached(caller, CacheErrand::Serve(encoded), plan, origin).await
+            let send = self.send_cached(caller, CacheErrand::Serve(encoded), plan, origin);
+            match place_sought(request) {
+                Some(_) => self.name_cache.lookups.alone(send).await,
+                None => send.await,
+            }
         };
         match sharing_key(caller, request) {
             Some(key) => self.name_cache.questions.share(key, ask).await,
@@ -173,6 +180,27 @@ impl Session {
             answer => answer,
         };
         Ok(answer.map(|(reply, _)| reply))
+    }
+
+    /// Has a lookup's name fetched into the cache together with other callers', if that is likely to answer it.
+    async fn batched_answer(&self, caller: &Credentials, request: &Request) -> Result<Option<Bytes>> {
+        let cache = &self.name_cache;
+        // A name that is known, and yet has no answer, leads to a directory or to a file that gets no lease.
+        let is_promising = |place: &&Place| {
+            cache.unconfirmed(place.parent, |_| ()).is_some() && cache.id_unconfirmed(place).is_none()
+        };
+        let is_crowded = || cache.lookups.has_company() && cache.slow_round_trip().is_some();
+        let Some(place) = place_sought(request).filter(|_| is_crowded()).filter(is_promising) else {
+            return Ok(None);
+        };
+        let fetch = async |wants| {
+            let plan = Plan { wants, ..Plan::default() };
+            self.send_cached(&Credentials::ROOT, CacheErrand::Confirm, plan, None).await.map(drop)
+        };
+        let since = cache.state.lock().serial;
+        Box::pin(cache.lookups.join(Want::Name(place.clone()), Want::MAX, fetch)).await?;
+        let is_confirmed = cache.state.lock().confirmed > since;
+        Ok(cache.answer(caller, request).filter(|_| is_confirmed).map(|(reply, _)| reply))
     }
 
     /// Returns whether a request that was sent after `since` has been answered. One serves all the calls that wait.
@@ -198,9 +226,13 @@ impl Session {
         let (report, lease) = (exchange.report.clone(), exchange.report.holder.lease);
         self.close_spares_of(&report.suspended);
         cache.drop_from_kernel(Some(&report.suspended)).await;
+        let is_question = origin.is_none() && !matches!(errand, CacheErrand::AwaitRecalls);
         let call = Cached { report, errand, wants: plan.wants };
         let reply = self.patient.send_as(caller, call.into(), origin.cloned()).await?;
         let CachedReply { served, update } = wire::decode(&reply).map_err(MetaError::from)?;
+        if is_question {
+            cache.state.lock().round_trip = self.host.monotonic() - exchange.sent.0;
+        }
         match update {
             Ok(update) => exchange.conclude(update),
             Err(error) => {
@@ -248,6 +280,13 @@ impl Session {
                 }
             }
         }
+    }
+}
+
+fn place_sought(request: &Request) -> Option<&Place> {
+    match request {
+        Request::Find(Find(place)) | Request::FindLeased(FindLeased(place, _)) => Some(place),
+        _ => None,
     }
 }
 
