@@ -3,12 +3,15 @@
 //! A process serves one mount, so both settings are the process's. They apply where a request first becomes a
 //! caller and a node a file id, and the rest of the mount cannot forget them. See `journal/confined-mounts.md`.
 
+use std::collections::HashMap;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 use std::sync::OnceLock;
+use std::time::{Duration, Instant};
 
 use client::Client;
 use client::namespace::{Kind, MAX_DEPTH, ROOT, Refusal};
+use parking_lot::Mutex;
 use protocol::FileId;
 
 use crate::Error;
@@ -45,6 +48,29 @@ impl Subdirectory {
             };
         }
         Ok(Self { id, path })
+    }
+}
+
+/// A file that was seen inside the subdirectory is not checked again for this long. It covers the rest of the call that looked it up.
+const SIGHTING_LIFETIME: Duration = Duration::from_secs(1);
+
+/// When each file was last seen inside the mounted subdirectory. It stays empty on a mount of the whole file system.
+#[derive(Default)]
+pub(crate) struct SeenInside(Mutex<HashMap<FileId, Instant>>);
+
+impl SeenInside {
+    pub(crate) fn note(&self, file: FileId) {
+        if top() != ROOT {
+            let mut seen = self.0.lock();
+            if seen.len() == seen.capacity() {
+                seen.retain(|_, when| when.elapsed() < SIGHTING_LIFETIME);
+            }
+            seen.insert(file, Instant::now());
+        }
+    }
+
+    pub(crate) fn has(&self, file: FileId) -> bool {
+        self.0.lock().get(&file).is_some_and(|when| when.elapsed() < SIGHTING_LIFETIME)
     }
 }
 

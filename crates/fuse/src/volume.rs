@@ -8,6 +8,7 @@ use client::{Client, PerUser};
 use crate::Options;
 use crate::caller::jobs::Jobs;
 use crate::caller::last_request::{Caller, Trails};
+use crate::confinement::SeenInside;
 use crate::kernel::append::{Appends, WHOLE_APPEND_MAX};
 use crate::kernel::connection::Connection;
 use crate::kernel::dentry::directories::Directories;
@@ -70,6 +71,7 @@ pub(crate) struct Volume {
     pub publications: Arc<Publications>,
     pub moves: Arc<Moves>,
     pub double_lookups: DoubleLookups,
+    pub seen_inside: SeenInside,
     pub open_directories: Arc<OpenDirectories>,
 
     // Callers and commands.
@@ -129,6 +131,7 @@ impl Volume {
                 exemptions: Arc::new(Exemptions::new(files.clone())),
             }),
             double_lookups: DoubleLookups::new(files.trails.clone(), moves.clone()),
+            seen_inside: SeenInside::default(),
             moves,
             open_directories: Arc::new(open_directories),
             jobs: Jobs::new(client.host().clone()),

@@ -240,7 +240,7 @@ pub struct Reported {
 
 /// A timeline and its node.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Node {
+pub struct NodeTimeline {
     /// The mount, as `client list` shows it.
     pub mount: ClientId,
     /// Its host name. The leader fills it in as it answers, if the mount is still listed.
@@ -272,7 +272,7 @@ pub struct Checkpoint {
     /// How many nodes have reported.
     pub node_count: u32,
     /// All of them or a [sample](Self::thin), in the order in which they were [done](Timeline::done).
-    pub nodes: Vec<Node>,
+    pub nodes: Vec<NodeTimeline>,
 }
 
 impl Checkpoint {
@@ -295,7 +295,7 @@ impl Checkpoint {
             (spread(|it| it.opened), spread(|it| it.written), spread(|it| it.closed));
         let mut writes = Writes::default();
         nodes.iter().for_each(|(_, timeline)| writes.add(&timeline.writes));
-        let node = |&(mount, timeline): &(_, &Timeline)| Node {
+        let node = |&(mount, timeline): &(_, &Timeline)| NodeTimeline {
             mount,
             host: Vec::new(),
             timeline: timeline.clone(),

@@ -77,6 +77,8 @@ impl Filesystem for Dispatcher {
         if !self.volume.connection.has_shared_maps.get_or_init(|| has_shared_maps) && self.volume.options.shared_maps {
             return Err(io::Error::new(io::ErrorKind::Unsupported, "--shared-maps needs Linux 6.6 or later"));
         }
+        // With this, the kernel asks for an inode that it has forgotten, when a program opens its handle.
+        config.add_capabilities(InitFlags::FUSE_EXPORT_SUPPORT).map_err(lacks)?;
         // Only some kernels offer it, and a mount on a block device does not need it.
         let _ = config.add_capabilities(InitFlags::FUSE_HAS_SYNCFS);
         let refused = |_| io::Error::other("the limits on requests were refused");
@@ -96,6 +98,12 @@ impl Filesystem for Dispatcher {
 
     fn lookup(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
         let came = Instant::now();
+        if name == "." || name == ".." {
+            let wants_parent = name == "..";
+            return self.answer_question(("lookup", parent, request), reply, async move |volume, caller| {
+                Ok(volume.files.introduce(Box::pin(volume.look_up_handle(&caller, parent, wants_parent)).await?, came))
+            });
+        }
         let hidden = self.volume.files.look_up_hidden(&Caller::of(request), parent, name);
         // In this order, a node that is opened or closed meanwhile is still found.
         if let Some(Err(_)) = hidden
@@ -116,6 +124,7 @@ impl Filesystem for Dispatcher {
             let may_search = volume.may_search(&caller, parent).await?;
             let found = volume.lookup(&caller, parent, &name).await.map(|found| volume.files.introduce(found, came));
             let attributes = found.as_ref().ok().map(|found| &found.attributes);
+            attributes.into_iter().for_each(|found| volume.seen_inside.note(found.id));
             volume.victims.note(&volume.directories, &caller, Place::new(file_of(parent), &name), attributes);
             if !may_search {
                 return Ok((Duration::ZERO, volume.bar(&caller, found).await?));

@@ -7,8 +7,8 @@ use std::sync::Arc;
 
 use client::{Identity, Liveness};
 use fuser::{Errno, FileHandle, INodeNo, LockOwner, LockType, ReplyEmpty, ReplyWrite, Request};
-use futures::FutureExt;
 use futures::future::{BoxFuture, OptionFuture};
+use futures::{FutureExt, TryFutureExt};
 use protocol::guest::Right;
 use protocol::mounts::Transfers;
 use tokio::runtime::Handle;
@@ -49,6 +49,7 @@ impl Dispatcher {
         reply: impl Reply<T>,
         work: impl FnOnce(Arc<Volume>, Caller) -> F,
     ) where
+        T: 'static,
         F: Future<Output = Result<T>> + Send + 'static,
     {
         self.volume.client.host().detach(self.answering(asked, reply, on_death(&Caller::of(asked.2)), work));
@@ -63,6 +64,7 @@ impl Dispatcher {
         reply: impl Reply<T>,
         work: impl FnOnce(Arc<Volume>, Caller) -> F,
     ) where
+        T: 'static,
         F: Future<Output = Result<T>> + Send + 'static,
     {
         self.start_here(asked.2, self.answering(asked, reply, on_death(&Caller::of(asked.2)), work));
@@ -76,6 +78,7 @@ impl Dispatcher {
         reply: impl Reply<T>,
         work: impl FnOnce(Arc<Volume>, Caller) -> F,
     ) where
+        T: 'static,
         F: Future<Output = Result<T>> + Send + 'static,
     {
         let give_up = match on_death(&Caller::of(asked.2)) {
@@ -111,6 +114,7 @@ impl Dispatcher {
         work: impl FnOnce(Arc<Volume>, Caller) -> F,
     ) -> BoxFuture<'static, ()>
     where
+        T: 'static,
         F: Future<Output = Result<T>> + Send + 'static,
     {
         let caller = self.volume.trails.caller(asked.2);
@@ -122,7 +126,11 @@ impl Dispatcher {
             self.volume.recent_users.note(caller.uid);
         }
         let (work, span) = (work(self.volume.clone(), caller), span(asked));
-        let (volume, work, operation) = (self.volume.clone(), Box::pin(work), (asked.0, asked.1));
+        let (volume, work, operation) = (self.volume.clone(), work.boxed(), (asked.0, asked.1));
+        let work = match volume.may_have_left(asked.0, &caller, asked.1) {
+            true => volume.clone().check_has_not_left(asked.1).and_then(|()| work).boxed(),
+            false => work,
+        };
         let timer = stage_of(asked.0).map(timing::Stage::begin);
         let timed = volume.timelines.time(asked.0, &caller, file_of(asked.1));
         Box::pin(async move {

@@ -165,6 +165,7 @@ impl Volume {
     /// Introduces an inode to the kernel.
     pub(crate) fn found(&self, attributes: Attributes) -> Found {
         self.directories.observe(&attributes);
+        self.seen_inside.note(attributes.id);
         Found { node: node_of(attributes.id), attributes }
     }
 }

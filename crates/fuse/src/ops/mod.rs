@@ -5,6 +5,7 @@ pub(crate) mod attributes;
 pub(crate) mod control;
 pub(crate) mod faults;
 pub(crate) mod flags;
+pub(crate) mod handles;
 pub(crate) mod io;
 pub(crate) mod ioctl;
 pub(crate) mod locks;

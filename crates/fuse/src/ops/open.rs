@@ -184,6 +184,7 @@ impl Volume {
             attributes.size = 0;
         }
         self.directories.observe(&attributes);
+        self.seen_inside.note(attributes.id);
         let node = node_of(attributes.id);
         self.trails.leave(caller, Step::Created(node));
         let inode = self.files.inodes.open(node, flags.acc_mode() != OpenAccMode::O_RDONLY);

@@ -9,7 +9,7 @@ use std::iter::zip;
 use std::time::Duration;
 
 use protocol::Timestamp;
-use protocol::timelines::{Activity, Calls, Checkpoint, FragmentTimes, Node, Synchronous, Timeline};
+use protocol::timelines::{Activity, Calls, Checkpoint, FragmentTimes, NodeTimeline, Synchronous, Timeline};
 use serde::Serialize;
 
 use crate::admin::table::{bytes, time};
@@ -66,7 +66,7 @@ pub struct Diagnosis<'a> {
     /// The last node's, the most costly first. There is always one, unless the checkpoint has no nodes.
     pub findings: Vec<Finding>,
     /// The last first, each with its main cause.
-    pub stragglers: Vec<(&'a Node, Finding)>,
+    pub stragglers: Vec<(&'a NodeTimeline, Finding)>,
 }
 
 /// What the checkpoint's median node did.
@@ -86,7 +86,7 @@ pub fn diagnose(checkpoint: &Checkpoint) -> Diagnosis<'_> {
         transit: median(timelines().map(|it| transit(&it.usual_server))),
     };
     let examine = |node| Case { node, checkpoint, usual: &usual }.findings();
-    let is_straggler = |node: &&Node| {
+    let is_straggler = |node: &&NodeTimeline| {
         node.timeline.done().since(checkpoint.began) > usual.done + checkpoint.took().mul_f64(STRAGGLER_LAG)
     };
     let stragglers = checkpoint.nodes.iter().rev().take(STRAGGLERS_MAX).take_while(is_straggler);
@@ -113,7 +113,7 @@ fn stands_out(time: Duration, usual: Duration) -> bool {
 }
 
 /// Its host, with the start of its mount's id if the checkpoint has other mounts on that host.
-pub fn name_of(node: &Node, checkpoint: &Checkpoint) -> String {
+pub fn name_of(node: &NodeTimeline, checkpoint: &Checkpoint) -> String {
     let is_alone = checkpoint.nodes.iter().all(|other| other.host != node.host || other.mount == node.mount);
     match (fsck::escape(&node.host), node.mount.to_string()) {
         (host, mount) if host.is_empty() => format!("mount {mount}"),
@@ -156,7 +156,7 @@ pub fn describe(reason: Synchronous) -> (&'static str, &'static str) {
 
 /// One node, under examination.
 struct Case<'a> {
-    node: &'a Node,
+    node: &'a NodeTimeline,
     checkpoint: &'a Checkpoint,
     usual: &'a Usual,
 }

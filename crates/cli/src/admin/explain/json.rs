@@ -5,7 +5,7 @@ use std::iter::zip;
 use std::time::Duration;
 
 use protocol::timelines::{
-    Activity, Calls, Checkpoint, FragmentTimes, Node, SIZE_BOUNDS, Spread, Synchronous,
+    Activity, Calls, Checkpoint, FragmentTimes, NodeTimeline, SIZE_BOUNDS, Spread, Synchronous,
 };
 use serde::Serialize;
 use serde_json::{Value, json};
@@ -25,7 +25,7 @@ fn by_name<K: Serialize, V: Serialize>(pairs: impl Iterator<Item = (K, V)>) -> V
 /// What anyone may see. It has nothing of the user, the job, the file, or the program's calls.
 pub fn public(checkpoint: &Checkpoint) -> Value {
     let spread = |spread: Spread| by_name(zip(["half", "p90", "all"], spread.map(seconds)));
-    let node = |Node { timeline, .. }: &Node, name| {
+    let node = |NodeTimeline { timeline, .. }: &NodeTimeline, name| {
         let points = [timeline.began, timeline.opened, timeline.written, timeline.closed];
         let [began, opened, written, closed] = points.map(|point| seconds(point.since(checkpoint.began)));
         json!({ "name": name, "began": began, "opened": opened, "written": written, "closed": closed, "starved": seconds(timeline.starved) })
@@ -52,11 +52,11 @@ pub fn whole(checkpoint: &Checkpoint, path: Option<&str>) -> Value {
     value["inode"] = json!(checkpoint.file);
     value["path"] = json!(path);
     value["findings"] = diagnosis.findings.iter().map(finding).collect();
-    let straggler = |(node, why): &(&Node, Finding)| json!({ "name": name_of(node, checkpoint), "mount": node.mount.to_string(), "finding": finding(why) });
+    let straggler = |(node, why): &(&NodeTimeline, Finding)| json!({ "name": name_of(node, checkpoint), "mount": node.mount.to_string(), "finding": finding(why) });
     value["last_nodes"] = diagnosis.stragglers.iter().map(straggler).collect();
     value["writes"] = checkpoint.writes.by_size.iter().enumerate().map(size_class).collect();
     value["synchronous_bytes"] = by_name(zip(Synchronous::ALL, checkpoint.writes.synchronous));
-    for (nth, Node { mount, timeline, .. }) in checkpoint.nodes.iter().enumerate() {
+    for (nth, NodeTimeline { mount, timeline, .. }) in checkpoint.nodes.iter().enumerate() {
         let node = &mut value["nodes"][nth];
         node["mount"] = json!(mount.to_string());
         node["bytes"] = json!(timeline.writes.total().bytes);

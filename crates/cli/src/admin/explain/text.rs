@@ -5,7 +5,9 @@ use std::iter::zip;
 use std::time::{Duration, UNIX_EPOCH};
 
 use protocol::Timestamp;
-use protocol::timelines::{Activity, Calls, Checkpoint, Node, SIZE_BOUNDS, Spread, Synchronous, Timeline};
+use protocol::timelines::{
+    Activity, Calls, Checkpoint, NodeTimeline, SIZE_BOUNDS, Spread, Synchronous, Timeline,
+};
 
 use super::diagnosis::{Finding, describe, diagnose, name_of};
 use crate::accounts::user_name;
@@ -78,7 +80,7 @@ pub fn whole(checkpoint: &Checkpoint, file: &str) -> String {
             );
         }
     }
-    let row = |(node, finding): &(&Node, Finding)| {
+    let row = |(node, finding): &(&NodeTimeline, Finding)| {
         [
             name_of(node, checkpoint),
             time(node.timeline.done().since(checkpoint.began)),

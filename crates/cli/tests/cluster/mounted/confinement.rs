@@ -28,7 +28,7 @@ fn run_in(directory: &Path, script: &str) -> String {
 }
 
 /// A new directory on an ordinary mount, in which `setup` has run, and a mount of that directory with these flags.
-fn confined(name: &str, setup: &str, flags: &str) -> (PathBuf, OddMount) {
+pub(super) fn confined(name: &str, setup: &str, flags: &str) -> (PathBuf, OddMount) {
     let [whole, _] = directories(name);
     run_in(&whole, &format!("chmod 755 .; {setup}"));
     (whole, OddMount::start(&HEALTHY, &format!(r#"exec "$2" mount "$1" --subdir '{name}/' {flags}"#)))

@@ -16,6 +16,7 @@ mod explain;
 mod file_leases;
 mod gate;
 mod growth;
+mod handles;
 mod health_check;
 mod hoarders;
 mod holes;

@@ -355,3 +355,40 @@ pub fn attach_debugger(process: u32) -> io::Result<()> {
     // SAFETY: no memory is involved.
     check(unsafe { libc::ptrace(libc::PTRACE_SEIZE, process, 0usize, 0usize) } as i32)
 }
+
+/// A `struct file_handle`.
+#[repr(C)]
+pub struct Handle {
+    length: u32,
+    kind: i32,
+    bytes: [u8; 128],
+}
+
+impl Handle {
+    pub fn of(path: &Path) -> io::Result<Self> {
+        let (path, mut mount) = (CString::new(path.as_os_str().as_bytes())?, 0);
+        let mut handle = Self { length: 128, kind: 0, bytes: [0; 128] };
+        // SAFETY: the handle has the room that it declares, and every pointer outlives the call.
+        let result = unsafe {
+            libc::syscall(
+                libc::SYS_name_to_handle_at,
+                libc::AT_FDCWD,
+                path.as_ptr(),
+                &raw mut handle,
+                &raw mut mount,
+                0,
+            )
+        };
+        check(result).map(|()| handle)
+    }
+
+    pub fn open(&self, mount: &Path, flags: i32) -> io::Result<File> {
+        let (mount, flags) = (File::open(mount)?, flags | libc::O_CLOEXEC);
+        // SAFETY: the call only reads the handle, and its result is a new descriptor.
+        unsafe {
+            let opened =
+                libc::syscall(libc::SYS_open_by_handle_at, mount.as_raw_fd(), ptr::from_ref(self), flags);
+            check(opened).map(|()| std::os::fd::FromRawFd::from_raw_fd(opened as i32))
+        }
+    }
+}

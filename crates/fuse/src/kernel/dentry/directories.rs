@@ -77,6 +77,11 @@ impl Directories {
         Some(!is_certain)
     }
 
+    /// The same for a directory that the kernel has asked for by its handle.
+    pub(crate) fn note_by_handle(&self, found: &Attributes) {
+        self.0.lock().entry(found.id).or_insert(Known::new(*found)).lookups += 1;
+    }
+
     pub(crate) fn observe(&self, attributes: &Attributes) {
         if attributes.kind != Kind::Directory {
             return;

@@ -124,6 +124,11 @@ impl Moves {
         walked.map_err(|failure| if began.elapsed() < JOB_TIMEOUT { failure } else { Errno::ESTALE.into() })
     }
 
+    /// Puts a directory in the kernel's tree, for a caller that has only its handle, and so holds no lock.
+    pub(crate) async fn connect(&self, caller: &Caller, directory: &Attributes) -> Result<()> {
+        self.walk_to(caller.uid, directory, None, self.client.servers().options().deadline).await
+    }
+
     /// Acts on the recall of a directory's place.
     pub(crate) async fn follow_recall(&self, id: FileId, Recall { place, is_own, .. }: Recall) {
         if is_own {
