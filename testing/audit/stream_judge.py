@@ -248,7 +248,8 @@ class File:
                 yield "W5", f"{error} outside any failed node's claim", call
         elif op in ("vouch", "seek"):
             is_renamed = error == "ENOENT" and call.get("way") == "rename"
-            if not (is_renamed or (error == "EIO" and (own or self.is_lost(0, inf, call)))):
+            has_cause = own or self.is_lost(0, inf, call) or self.is_old_jobs(call)
+            if not (is_renamed or (error == "EIO" and has_cause)):
                 yield "W6", f"{error} though nothing is lost", call
         elif op == "syncfs" and error == "EIO":
             # As on any Linux file system, it reports a loss in any file that no `syncfs` has reported yet.
@@ -256,6 +257,13 @@ class File:
                 yield "W6", "EIO from syncfs on a node that never failed", call
         elif not (error == "EIO" and op != "size" and any(self.lost_its_hold(call, it) for it in own)):
             yield "W6", f"{error} from {op}, though its node is sound or nobody has taken the file over", call
+
+    def is_old_jobs(self, call: Entry) -> bool:
+        """Whether a program renames or links the file after a lapse in which another node took it."""
+        started = min(it["t0"] for it in self.calls if it["client"] == call["client"])
+        lapses = [it for it in self.faults_of(call["node"], started, call["t1"]) if it["t"] - it["t0"] > SHORTEST_LAPSE]
+        takers = [it for it in self.calls if it["node"] != call["node"] and (it.get("writable") or it["op"] == "truncate")]
+        return "way" in call and any(lapse["t0"] < it["t0"] < lapse["t"] for lapse in lapses for it in takers)
 
     def lost_its_hold(self, call: Entry, fault: Entry) -> bool:
         """Whether the descriptor's lock lapsed, or another node opened the file for writing or truncated it meanwhile."""
@@ -302,17 +310,26 @@ def _of(entries: list[Entry], op: str) -> list[Entry]:
     return [it for it in entries if it["op"] == op]
 
 
+def _split_by_death(call: Entry, faults: list[Entry]) -> list[Entry]:
+    """The kernel sends a large write in pieces. If the mount dies between them, only the first have returned."""
+    if "written" in call and (end := call["start"] + call["written"]) < call["end"]:
+        kills = [it for it in faults if "kill" in it["kind"] and call["node"] in it["nodes"]]
+        if any(it["t0"] < call["t1"] and call["t0"] < it["t"] for it in kills):
+            return [{**call, "end": end}, {**call, "start": end, "ok": False, "error": "ECONNABORTED"}]
+    return [call]
+
+
 def judge(calls: list[Entry], events: list[Entry]) -> Iterator[Finding]:
     reaped = {it["client"]: it["t"] for it in reversed(_of(events, "reaped"))}
-    by_file = defaultdict(list)
+    by_file, faults = defaultdict(list), _of(events, "fault")
     for call in sorted(calls, key=lambda it: it["t0"]):
         call.setdefault("ok", "t1" in call and "error" not in call)
         call.setdefault("t1", reaped.get(call["client"], inf))
-        by_file[call["file"]].append(call)
+        by_file[call["file"]].extend(_split_by_death(call, faults))
     syncfs = _of(calls, "syncfs")
     for number, own in by_file.items():
         reruns = [it for it in _of(events, "rerun") if it["file"] == number]
-        yield from File(own, _of(events, "fault"), reruns, syncfs).check()
+        yield from File(own, faults, reruns, syncfs).check()
     for event in events:
         op = event["op"]
         if op in ("exit", "hung") or (op == "health" and not event["ok"]) or (op == "deleted" and event["says"]):
