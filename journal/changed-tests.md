@@ -307,3 +307,33 @@ The three seeds without relays, and the verdict, are unchanged. Nobody else has 
 | `a_flush_that_fails_…` and `a_rerun_ends_the_claims_that_a_live_node_…` fill the disks for longer than the deadline, and no longer cut the holder off | A cut no longer fails a flush. What they demand after the failure is the same. |
 | The tests of sieving declare their descriptors to be an MPI rank's | Others now get `EIO`, which the first of them also demands. |
 | The simulator's drawn plans have changed, and with them the storms of the tests of requeues, the trash and quotas | They draw the shipped defaults in half of their seeds. Rules with no staged trouble are sabotaged on synchronous clients with narrow codes. |
+
+## A second reading of the checks of write-behind
+
+The reader, a model, wrote none of these. It read them, and ran only the first four.
+
+The judge of the [stream check](../testing/audit/STREAMS.md) had [three rules relaxed](testing-write-behind.md#how-the-judge-got-its-rules). None lets a wrong byte through, but two accept more errors than the manual.
+A narrower copy of the judge was run on six records. It found no further error that the manual forbids, so nothing has hidden there yet. The narrower rules are not in the check.
+
+| Change | Verdict |
+|---|---|
+| Each program has a session of its own | As strict. The manual refuses old sessions, and the first run's programs still meet that. |
+| `syncfs` may give `EIO` on a node that has ever failed | Weaker. The excuse never ends, and outlives a restart of the mount, so after the first `all-kill` it covers every `syncfs`. To mend it, demand a write of this mount's process that was unsaved in a fault, and allow one error for each such descriptor. |
+| A descriptor with a lock may give `EIO` after a fault of over 10 s | Weaker. It covers every later call, though the ranks' locks are shared, and the manual lets those go on unless another node has asked for a lock. The manual does not allow the write that was under way to fail either. To mend it, demand another node's lock. |
+| Two older rules of that judge | Wider than the manual. Another node's open for writing excuses `EIO` after a pause of any length, where fencing needs a lapse. And a successor that ends one lost run excuses zeros in that descriptor's later runs too. Files are also under 64 MiB, so only the self-test meets that bound of a claim. |
+| The simulator excuses a time-out on a seed with a short deadline | Sound: the call must have waited it out, and the shipped deadline has no excuse. It is wider than its README says in two ways. A slow network or disk excuses it with no fault, and so does any daemon's fault, even one that the code should go around. `Lapsed` and `NoAppendTurn` get that excuse without the wait. |
+| It excuses a time-out beside a claim | Sound about bytes, and wider than needed. It ignores the range, so it covers a read or write far from the claim, which should not wait. It also counts the caller's own claims. To mend it, demand an overlap with another client's claim, or a call that needs the file's end. |
+| No write is cut short on a simulated narrow path | As strict. The dice are drawn as before, and other paths still cut writes. |
+| FC1's scene repeats `migrate` on "it is open" | As strict about the kept file. Any other error, or 30 s of that one, still fails. The cause was found by reading only. |
+| FC8's scene takes `ENOSPC` in its set-up for no verdict | As strict about FC8, since the test fails if no play gives a verdict. It would miss an early `ENOSPC` that comes only in some plays. Its later demand for health is stricter. |
+| `a_request_that_arrives_under_its_bar_…` has no run with relays | Weaker by that run: a late truncate that travels by a relay is no longer tried there. The other runs are unchanged. |
+| `the_default_code_on_twelve_servers_…` shortens the long grace | As strict about bytes. Weaker about time, since the shipped setting no longer has to meet its limits. |
+| `a_flush_that_fails_…` and `a_rerun_ends_the_claims_…` fill the disks | As strict. The cut has a new test, which demands that no byte is lost. |
+| The tests of sieving declare a rank's descriptor | Stricter |
+
+That reader then changed the stream check's judge, after two false alarms in long runs. Nobody else has read these changes.
+
+| Change | Why |
+|---|---|
+| A short write on a mount that was killed during the call counts as a returned write and a failed one | The kernel sends a large call in pieces. The part that was written must still read back or give `EIO`, and any other short write still breaks W6. |
+| A rename or link may give `EIO` if its program began before its node's lapse ended, and another node opened the file for writing or truncated it during that lapse | The [manual](../docs/SEMANTICS.md#requeued-jobs) demands that refusal. The self-test has a newer program, a shorter pause and no taker, which all still break W6. |
