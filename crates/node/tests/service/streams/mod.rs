@@ -7,6 +7,7 @@ mod random;
 mod reruns;
 mod rewrites;
 mod room;
+mod shorts;
 
 use std::ops::Range;
 use std::time::Duration;
