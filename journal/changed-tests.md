@@ -300,6 +300,8 @@ The three seeds without relays, and the verdict, are unchanged. Nobody else has 
 | The reconciler's unit tests | The fixture says that it wants no further spare seats. | It names its code, and `format --code` does the same. |
 | FC8's scene | It also fails unless health returns. | It had accepted a move that stood still, if `status` named the lack of room. |
 
+`a_reader_hastens_only_the_commits_that_it_may_wait_for` and the unit test of `spacing.rs` were deleted with [the spacing of commits](lanes.md#what-was-kept), which was all that they checked. Neither injected a fault.
+
 ## A live node keeps its buffers
 
 | change | why |

@@ -19,7 +19,7 @@ Capped links showed it more sharply: 3.1 times the limit, where synchronous call
 | Late choice of seats | A flush waits in the client until all its seats have room. A first seat is left out only if it misses the target, is slower than the median, and a spare is 1.5 times as quick. | `data/dispatch.rs` |
 | Patience | A flush is hedged or confirmed only after three times its expected time. Its stragglers go to free seats before the members begin to count holders. | `data/flight.rs` |
 | Headers overtake | Reservations, claims, releases and second rounds take the second connection while fragments are outstanding. | `link/peer.rs` |
-| A backlog by time | A stream runs ahead, and claims ahead, by what it lands in a second: 8 to 48 MiB. | `stream/backlog.rs` |
+| A backlog by time | A stream runs ahead, and claims ahead, by what it lands in a second: 8 to 48 MiB, or [less beside many others](short-streams.md). | `stream/backlog.rs` |
 | Room | A server with under half the median's free share counts as a second slower. | `data/seating.rs` |
 | Syncs spare busy streams | See [below](#one-ranks-fsync-stopped-the-others). | `stream/syncs.rs` |
 

@@ -121,9 +121,9 @@ An idle server no longer reads that clock. Two other changes should help such ca
 
 ## What was kept
 
-`spacing.rs` and `coalescing.rs` stay. Switching spacing off changed nothing beyond the noise, at 256 KiB in any shape, or at 8 KiB on the real disk (231 and 197 MiB/s with it, 184 and 223 without). So it does not cause the loss with deep queues.
+`spacing.rs` and `coalescing.rs` stayed at first. Switching spacing off changed nothing beyond the noise, at 256 KiB in any shape, or at 8 KiB on the real disk (231 and 197 MiB/s with it, 184 and 223 without). So it does not cause the loss with deep queues.
 Without commits in place as well, that row was 224 and 332. But both exist for many lightly loaded servers, where [commits in place saved a sixth of the CPU](direct-path.md), and a flood cannot judge that. Spacing has never shown a gain. With 21 lightly loaded servers on a real disk, their CPU without it was 0.86 to 1.25 of that with it under write-behind (median 0.95), and 0.99 to 1.10 for synchronous calls.
-It should go, with `Write::usual_time`. That changes the timing of every simulated cluster, so it needs a run of the whole suite.
+So it has since been deleted, with `Write::usual_time`: [`spacing.patch`](spacing.patch) brings it back. Coalescing stays, because its pause is [nearly all of the gain for small calls](server-cpu.md).
 
 **A mistake in the rig.** The first stand-in let receipts and directory syncs through to a shared ext4 with no journal, and that disk was then the limit of every build.
 
