@@ -65,9 +65,14 @@ impl Backlog {
         }
     }
 
-    /// How far writes may have come in [`BACKLOG_TIME`] from now.
-    pub fn horizon(&self) -> u64 {
-        self.landed + self.limit + self.pace
+    /// How far writes may have come in [`BACKLOG_TIME`] from now. It is never more than the limit beyond the frontier.
+    pub fn horizon(&self, frontier: u64) -> u64 {
+        frontier.min(self.landed + self.pace) + self.limit
+    }
+
+    /// With longer records, fewer than three would be on their way.
+    pub fn record_bytes_max(&self) -> u64 {
+        1 << (self.limit / 3).ilog2()
     }
 
     /// Whether a write may begin at this offset.
@@ -102,6 +107,15 @@ impl Backlog {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_fast_stream_that_has_landed_everything_claims_no_more_than_its_limit() {
+        let (mut backlog, end) = (Backlog::new(0), 4 * BYTES_MAX);
+        let departure = backlog.depart(0..end);
+        tokio::time::advance(Duration::from_millis(1)).await;
+        backlog.land(departure);
+        assert_eq!(backlog.horizon(end), end + BYTES_MAX);
+    }
 
     #[tokio::test(start_paused = true)]
     async fn past_its_bound_a_stream_is_slowed_long_before_it_is_stopped() {

@@ -20,7 +20,7 @@ use layout::Layout;
 use protocol::{Ranges, overlap};
 use tokio::time::Instant;
 
-use super::state::{Writer, record_at};
+use super::state::{RECORD_BYTES, Writer, record_at};
 
 /// The most that one stream keeps.
 const KEPT_BYTES_MAX: u64 = 128 << 20;
@@ -92,7 +92,9 @@ impl Kept {
     pub fn extend(&mut self, writer: &Writer, claims: &VecDeque<Arc<Claim>>, wanted: Range<u64>) -> bool {
         let (mut start, mut blocks) = (self.0.back().map_or(wanted.start, |last| last.room.end), Vec::new());
         while start < wanted.end {
-            let Some((claim, room, charge)) = record_at(writer, claims, start) else { return false };
+            let Some((claim, room, charge)) = record_at(writer, claims, start, RECORD_BYTES) else {
+                return false;
+            };
             let length = (room.end - room.start) as usize;
             start = room.end;
             blocks.push(Block {

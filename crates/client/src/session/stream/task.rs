@@ -33,7 +33,7 @@ impl State {
     /// Where the claims that it should ask for now begin. It claims twice as far ahead as it has come, but no further than its backlog
     /// will soon admit. More would only reach into the next rank's slab, and each such claim must be stored and then released.
     fn next_claims(&self, layout: &Layout) -> Vec<u64> {
-        let horizon = self.backlog.horizon() + (self.frontier - self.first_writable());
+        let horizon = self.backlog.horizon(self.first_writable()) + (self.frontier - self.first_writable());
         let forecast = horizon.min(self.frontier + 2 * (self.frontier - self.start));
         let goal = self.call_end.unwrap_or(self.wanted.max(forecast).min(MAX_FILE_SIZE));
         let starts = successors(Some(self.claimed_until()), |&start| Some(layout.chunk_at(start).end));

@@ -111,6 +111,22 @@ fn a_stream_of_small_calls_is_stored_in_a_few_large_records_and_leaves_nothing_p
 }
 
 #[test]
+fn a_fast_stream_at_a_wide_code_grows_its_records() {
+    scenario(async |site| {
+        start(site, "16+4").await;
+        let file = open(&site.client_with("holder", write_behind()).await).await;
+        let slab = 4 << 30..(4 << 30) + 96 * MIB;
+        write(&file, 0, slab.clone(), MIB).await;
+        file.sync().await.unwrap();
+        let report = check(site).await;
+        assert_eq!(report.problems, []);
+        assert!(report.records < 20, "{} records", report.records);
+        let last = slab.end - 16 * MIB..slab.end;
+        assert_same(&file.read(last.start, 16 * MIB as usize).await.unwrap(), &pattern(0, last));
+    });
+}
+
+#[test]
 fn one_ranks_syncs_do_not_end_another_ranks_busy_stream_on_the_same_node() {
     with_two_clients(async |site, holder, other| {
         let (busy, syncing, pause) = (open(&holder).await, open(&holder).await, Duration::from_millis(1));
