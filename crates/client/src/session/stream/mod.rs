@@ -70,6 +70,11 @@ impl Handle {
             && self.buffering() == Buffering::None
     }
 
+    /// Whether any descriptor of this client is writing the file behind just now.
+    pub fn has_streams(&self) -> bool {
+        !self.0.watch.buffer.streams.is_empty()
+    }
+
     /// Whether a write at this offset would go on with a stream, so that [`Self::stream`] is likely to take it.
     pub fn has_stream_at(&self, offset: u64) -> bool {
         self.0.watch.buffer.streams.at(self.0.watch.descriptor.0, offset, self.layout()).is_some()

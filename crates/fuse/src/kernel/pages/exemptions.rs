@@ -111,6 +111,10 @@ impl Exemptions {
         mut endings: watch::Receiver<u64>,
     ) -> Result<()> {
         let (open, raising) = (self.files.opens.any_of(node, None)?, self.files.raises.begin(node));
+        // The survey would recall their claims, and a program that reads what it writes would lose its stream each time.
+        if open.handle.has_streams() {
+            return Ok(());
+        }
         let caller = &Caller::on_account_of(open.user);
         let size = open.handle.size_under(watch).await?;
         // A reply that is on its way may have been measured before the watch began.
