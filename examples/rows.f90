@@ -1,7 +1,6 @@
 ! A checkpoint in plain Fortran: every rank writes its own rows of one array into one shared file, a row at a time.
 !
 !   mpif90 -O2 -o rows rows.f90
-!   stripeline setstripe /mnt/scratch/run --disjoint
 !   mpirun -n 64 ./rows 2000 1021 /mnt/scratch/run/checkpoint
 !
 ! The arguments are the rows of each rank, the values in a row, and the file. Given several paths to one file, the ranks

@@ -339,3 +339,16 @@ That reader then changed the stream check's judge, after two false alarms in lon
 |---|---|
 | A short write on a mount that was killed during the call counts as a returned write and a failed one | The kernel sends a large call in pieces. The part that was written must still read back or give `EIO`, and any other short write still breaks W6. |
 | A rename or link may give `EIO` if its program began before its node's lapse ended, and another node opened the file for writing or truncated it during that lapse | The [manual](../docs/SEMANTICS.md#requeued-jobs) demands that refusal. The self-test has a newer program, a shorter pause and no taker, which all still break W6. |
+
+## Kept bytes, and the end of `--disjoint`
+
+No second reader has checked these yet.
+
+| Test | Change | Why |
+|---|---|---|
+| The simulator's judge of streams | A descriptor that has written before one of its earlier ends may have claimed from an earlier end up to a chunk before a write, or from one inside it. Only such claims may be lost. | A stream may now [skip bytes](rewrites.md), which stay claimed. Other descriptors are judged as before. |
+| The simulator's write-behind workload, and `streams/random.rs` | They also read, rewrite and skip near the end, and one client of the latter does not trust its clocks. So each seed makes other calls than before. | New patterns. |
+| Six tests in `service/permits.rs`, two of `applications/permits.rs`, one each in `endings.rs` and `faults/buffered.rs`, the scenes of CT10 and FB11, and one of the checker's | Deleted, with the sabotage switches `BufferBesideReader` and `ReopenSilently`. | Each needs two nodes to buffer one file under permits, which nothing can do any more. |
+| Tests in `permits.rs`, `lost_buffers.rs`, `takeovers.rs`, `rollbacks.rs`, `mpi.rs` and CT11's scene that ran with `--disjoint`, or with and without it | They run without it. Where a write could be accepted and then lost only under `--disjoint`, it must now be refused. | Likewise. |
+| Four tests in `dead_writers.rs` and one in `scenarios/times.rs`, of a buffer that its process left behind | They make the same conditional write through `Liveness::if_vacant`, with the same faults and verdicts. | Write-back of mappings still uses that path. |
+| The checker of buffered writes, in the simulator and in `soak` | Write-only descriptors have lost their leeway. | Stricter. |

@@ -110,7 +110,7 @@ After the first history b must not read as zero, and after the second it must. `
 
 Both rest on this: **a stream's claims follow a byte that the job writes.** A rerun writes that byte too, whatever its number of ranks. So once it has finished, each lost byte that is left lies after the end of some rank's run.
 
-When claims are made at once, a death can leave the third without the second. So each claim names its *anchor*, which is how far its stream had come when it asked. A stream leaves no gap, so a hole between the anchor and the claim proves that the claim took no write.
+When claims are made at once, a death can leave the third without the second. So each claim names its *anchor*, which is how far its stream had come when it asked. A stream leaves no gap, or [releases its gaps last](rewrites.md#gaps), so a hole between the anchor and the claim proves that the claim took no write.
 For example, a stream ends at 15 MiB, and its node dies when the release of 15 to 16 MiB has landed and that of 16 to 32 has not. The rerun's run ends at 15 MiB too. It finds a hole there, looks at 16 MiB, and releases that claim, whose anchor is 12 MiB.
 
 | Rule | Without it | Shown by |

@@ -5,6 +5,7 @@
 "Visible after fsync" is not safe for parallel programs. ROMIO reads the gaps between its pieces and writes them back, and HDF5
 and PnetCDF write fill values from one node and data from another, with no sync between. So a mount buffers a file only while it is
 the only node that has it open, or while every open is write-only. This note is about how that rule is enforced.
+The second case has since been [removed](#what-claims-have-replaced).
 
 ## One request for every change
 
@@ -70,3 +71,24 @@ an exclusive permit, trusted its own idea of the size, and could append over byt
 | A holder's lease lapses | The file is fenced, as for a lock. The client sends no buffered record unless its lease is known to stand. |
 | Buffered writes are lost | Their client refuses those bytes. It has the service end the groups' epochs, and so can read another writer's later records (`client/src/session/buffer/losses.rs`). |
 | Any opener's lease lapses | It may still be using the file, which is marked **abandoned** for good. That forbids an exclusive permit, and all permits unless the opener was disjoint beside others. |
+
+## What claims have replaced
+
+`--disjoint` and its write-only permits are gone from the client, the mount, the preload library and the checker. Nodes that share a file [write it behind](write-behind.md), with no promise from the user.
+
+| Question | Answer |
+|---|---|
+| What gets slower? | Short records that several nodes interleave or scatter. `--disjoint` sent those in the background, and they now wait one by one, because [packs](rewrites.md#packs-were-not-built) were not built. Overwrites of a shared file wait too. |
+| What happens to old flags? | `mount`, `run` and `setstripe` accept `--disjoint`, hide it from their help, and take it to mean the default. |
+| And to old directories and files? | They store `buffered` and `disjoint` together. As merely buffered they would be synchronous whenever they are shared, which is all that they were made for. So `disjoint` now cancels `buffered`. |
+| Why does the service still know write-only holds? | Voters apply the log of an earlier format at different times, and must reach the same tables. The new meaning begins at the row which says that a client writes behind, and no earlier format has that row. A client that is still granted a write-only permit, in a cluster of synchronous mounts, holds it and buffers nothing. |
+
+**Exclusive permits stay.** A claim covers only vacant bytes, at offsets that the writer knows. So it cannot serve an append or an overwrite of synced bytes. To buffer the latter would break the promise that a synced byte stays readable.
+One run each, on the set-up of [rewrites.md](rewrites.md#what-it-gains):
+
+| Program | Written behind: seconds; servers' writes | `--buffered` |
+|---|--:|--:|
+| 3,000 lines appended to a log | 18.4; 15,000 | 0.36; 5 |
+| `ncatted` moves 15 MiB in place | 11.5; 9,692 | 6.8; 310 |
+
+A buffered file that is shared is not written behind either. That should be safe to allow, but the simulator never mixes the two, so it was left. [Gathering](gathering.md) stays too, since only packs could replace it.

@@ -42,6 +42,8 @@ So up to 16 are made at once, and each carries an *anchor*: the stream's frontie
 
 ### A new buffer, which only appends
 
+Some streams have since learnt to [keep their bytes](rewrites.md).
+
 The permits' buffer merges overlapping runs, lays them over reads, tracks the size and caches windows, in 2,000 lines. A stream needs none of that.
 It accepts a write only at its frontier, so no byte is ever accepted twice, and it is flushed at most once with no further rule. The node's own reads, `stat`s and synchronous writes all go to the servers, and are ordered against its claims exactly as another node's are.
 
@@ -86,6 +88,6 @@ So both stay until a write or a cut covers them: two rows for each chunk that a 
 - **Room** is checked only by the core, which wants four times what its open claims could take. A flush gets no headroom.
 - **A frozen machine** notices a rival's record, intent or cut at its `fsync`, but not a bar whose cut is yet to come.
 - **A rerun that reads first with no lock** gets `EIO`. Overwrites take two rounds as before.
-- **A rerun releases only what follows its first 64 runs on each node, and its furthest.** A process that writes directly releases nothing.
+- **Beyond its first 64 runs on each node, a rerun releases only lost bytes that directly follow a write of its own.** A process that writes directly releases nothing.
 - **Each record takes fresh memory from the heap,** so a short burst pays a page fault for every page of its window. Reusing the buffers has not been tried.
 - **A claim is always narrow,** so with m members of the core down a stream waits 10 s and then writes through.

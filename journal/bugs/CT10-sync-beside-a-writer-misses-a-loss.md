@@ -20,4 +20,4 @@ Once a client stops being write-only beside other buffers, its next read-only `f
 
 ## Test
 
-[`ct10.py`](../../testing/scenes/tests/ct10.py).
+None any more. Its scene went with [`--disjoint`](../permits.md#what-claims-have-replaced), and so did this fix.

@@ -18,7 +18,7 @@ A process that exits by itself waits for the writes that it has buffered beside 
 
 ## Test
 
-[`fb11.py`](../../testing/scenes/tests/fb11.py), played by `as_root_a_disjoint_writer_that_exits_during_a_stall_loses_nothing`.
+None any more. Its scene went with [`--disjoint`](../permits.md#what-claims-have-replaced).
 
 ## Cost
 

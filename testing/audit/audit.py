@@ -580,8 +580,6 @@ os.makedirs(c.mnt[0] + '/w/batons/folder/0'), os.mkdir(c.mnt[0] + '/w/batons/fil
 confined = {name: A.mounts + 2 + i for i, name in enumerate(CONFINEMENTS) if A.confined}
 for name, i in confined.items(): c.mount(i, *CONFINEMENTS[name])
 for code in MIGRATED_CODES if 'migrate' in A.faults else []: operate(f'code add {code}')
-if A.buffered and '--disjoint' in sh(f'{BIN} setstripe --help'):  # true of the slabs alone
-    must(sh(f'{BIN} setstripe {c.mnt[0]}/w/slabs --buffered --disjoint'))
 if A.trash: ways.tool(BIN, 'trash', 'set', c.mnt[0] + '/w', '--keep', '1d')
 for (unit, limit), n in itertools.product(judge.LIMITS.items(), range(A.quotas)):
     os.makedirs(folder := f'{c.mnt[0]}/w/quotas/{unit}{n}'), os.chmod(folder, 0o777)

@@ -52,14 +52,6 @@ pub fn layout_of(fd: BorrowedFd) -> Option<Layout> {
     Descriptor::recognize(fd)?.layout()
 }
 
-/// Has a descriptor count as write-only, so that its file can be buffered on several nodes. It does nothing to one that is
-/// not on a mount.
-pub fn declare_disjoint(fd: BorrowedFd) {
-    if let Some(descriptor) = Descriptor::recognize(fd) {
-        descriptor.ask(&Question::Disjoint);
-    }
-}
-
 /// Whether a descriptor is on a mount that would read far ahead of it.
 pub fn mount_reads_ahead(fd: BorrowedFd) -> bool {
     Descriptor::recognize(fd).is_some_and(|descriptor| descriptor.ask(&Question::ReadsAhead).is_some())

@@ -33,10 +33,9 @@ use std::sync::{Mutex, MutexGuard, PoisonError};
 pub use deputy::delegate;
 use descriptor::Descriptor;
 pub use descriptor::{
-    declare_disjoint, follow_moves, layout_of, mount_reads_ahead, seek_past_append, sync_file, sync_mount,
-    write_durably,
+    follow_moves, layout_of, mount_reads_ahead, seek_past_append, sync_file, sync_mount, write_durably,
 };
-pub use protocol::guest::{DISJOINT_VARIABLE, LARGE_BUFFERS_VARIABLE, Right, Transfer};
+pub use protocol::guest::{LARGE_BUFFERS_VARIABLE, Right, Transfer};
 pub use read_runs::is_left_to_mount;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::fs::tell;

@@ -40,14 +40,13 @@ pub struct Mount {
     #[arg(long)]
     buffered: bool,
     /// Put every write on disk before it returns, which is slower. Otherwise sequential writes are on disk by `fsync` or `close`
-    #[arg(long, conflicts_with_all = ["buffered", "disjoint"])]
+    #[arg(long, conflicts_with = "buffered")]
     synchronous: bool,
     /// Keep nothing that has been read. Otherwise files that nobody writes may take 1/32 of this node's memory
     #[arg(long)]
     no_read_cache: bool,
-    /// Like --buffered, and beside other such nodes too. You promise that no node reads or overwrites another's bytes
-    /// before a sync. Not for MPI-IO
-    #[arg(long)]
+    /// Does nothing but cancel --buffered, because nodes that share a file now write it behind. Old fstab lines have it
+    #[arg(long, hide = true)]
     disjoint: bool,
     /// Write shared mappings back in whole pages, which is faster. Nodes that write to one mapped page can undo each other's bytes
     #[arg(long)]
@@ -143,10 +142,8 @@ impl Mount {
     }
 
     async fn await_cluster(&self, host: &host::Host, entrance: &Entrance) -> Result<Client> {
-        let (buffered, disjoint) = (self.buffered || self.disjoint, self.disjoint);
         let mut options = client::Options {
-            buffered,
-            disjoint,
+            buffered: self.buffered && !self.disjoint,
             write_behind: (!self.synchronous).then(write_behind_memory),
             read_ahead_memory: read_ahead_memory(),
             read_cache: (!self.no_read_cache).then(|| node_memory() / 32),

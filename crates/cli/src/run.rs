@@ -10,7 +10,7 @@ use std::process::Command;
 use std::{env, fs};
 
 use anyhow::{Context, Result, ensure};
-use protocol::guest::{DISJOINT_VARIABLE, LARGE_BUFFERS_VARIABLE};
+use protocol::guest::LARGE_BUFFERS_VARIABLE;
 
 #[derive(clap::Args)]
 #[command(after_help = "\
@@ -21,9 +21,8 @@ pub struct Run {
     /// The preload library [default: the one that came with this binary]
     #[arg(long, value_name = "FILE", env = "STRIPELINE_PRELOAD")]
     library: Option<PathBuf>,
-    /// Promise that no node reads or overwrites another's bytes before a sync. Shared files in a buffered directory are then
-    /// buffered on several nodes at once. Not for MPI-IO, which reads and rewrites its neighbours' bytes
-    #[arg(long)]
+    /// Does nothing, because nodes that share a file now write it behind. Old job scripts have it
+    #[arg(long, hide = true)]
     disjoint: bool,
     /// Have stdio and gfortran buffer 1 MiB, which speeds up small writes. Only `fsync` may then report a failed write, and a
     /// Fortran `READ` may give records from before another program's write
@@ -42,7 +41,7 @@ impl Run {
             preload = OsString::from_iter([others.as_os_str(), ":".as_ref(), &preload]);
         }
         let (program, arguments) = self.command.split_first().context("there is no program to run")?;
-        let switches = [(self.disjoint, DISJOINT_VARIABLE), (self.large_buffers, LARGE_BUFFERS_VARIABLE)];
+        let switches = [(self.large_buffers, LARGE_BUFFERS_VARIABLE)];
         let switches = switches.into_iter().filter(|&(is_on, _)| is_on);
         // AddressSanitizer refuses to start unless it is the first library loaded. The user's own options follow, and win.
         let mut sanitizer = OsString::from("verify_asan_link_order=0:");

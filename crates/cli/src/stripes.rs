@@ -1,10 +1,10 @@
 //! `getstripe` and `setstripe`: a layout, through a path inside a mount. They need no key.
 
 use std::fmt::Write;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
-use fuse::striping::{self, FileStripes, Stripes, Striping};
+use fuse::striping::{self, FileStripes, MountWrites, Stripes, Striping};
 use layout::Code;
 use serde_json::{Value, json};
 
@@ -24,8 +24,8 @@ pub struct GetStripe {
 #[command(after_help = "\
 Examples:
   stripeline setstripe /mnt/scratch/logs --count 10
-  stripeline setstripe /mnt/scratch/netcdf --buffered
-  stripeline setstripe /mnt/scratch/checkpoints --disjoint
+  stripeline setstripe /mnt/scratch/logs --buffered
+  stripeline setstripe /mnt/scratch/database --no-buffered
   stripeline setstripe /mnt/scratch/small-calls --code 8+2
   stripeline setstripe /mnt/scratch/new-file --unit 64KiB")]
 pub struct SetStripe {
@@ -40,16 +40,18 @@ pub struct SetStripe {
     /// One of the codes that `stripeline status` lists, for every chunk [default: the cluster's]
     #[arg(long, value_name = "K+M", value_parser = crate::values::new_code)]
     code: Option<Code>,
-    /// Buffer writes to the files. If a node dies, it loses what was not yet synced
-    #[arg(long, conflicts_with = "no_buffered")]
+    /// Buffer even appends and overwrites, while only one node has the file open. A shared file is then not written behind
+    #[arg(long, group = "writes")]
     buffered: bool,
-    /// Buffer them on several nodes at once. You promise that no node reads or overwrites another's bytes before a sync.
-    /// Not for MPI-IO. --buffered alone takes the promise back
-    #[arg(long, conflicts_with = "no_buffered")]
-    disjoint: bool,
-    /// Put every write on disk before it returns, on every mount
-    #[arg(long)]
+    /// Put every write on disk before it returns, on every mount that is not itself --buffered
+    #[arg(long, group = "writes")]
     no_buffered: bool,
+    /// Take back either of those, and write behind as usual
+    #[arg(long, group = "writes")]
+    write_behind: bool,
+    /// The same as --write-behind, and it cancels --buffered. Old scripts have it
+    #[arg(long, hide = true, conflicts_with = "no_buffered")]
+    disjoint: bool,
     /// Print the outcome as JSON
     #[arg(long)]
     json: bool,
@@ -57,15 +59,27 @@ pub struct SetStripe {
 
 impl GetStripe {
     pub fn run(self) -> Result<()> {
-        let (stripes, may_buffer) = (striping::get(&self.path)?, striping::may_buffer(&self.path)?);
+        let (stripes, mount) = (get(&self.path)?, striping::mount_writes(&self.path)?);
+        let (writes, explanation) = writes(&stripes, mount);
         if self.json {
             let mut json = as_json(&stripes);
-            json["mount_may_buffer"] = may_buffer.into();
+            json["mount_may_buffer"] = (mount != MountWrites::UnreachedBySync).into();
+            json["writes"] = writes.into();
             emit(&format!("{json:#}\n"))
         } else {
-            emit(&format!("{}\n{}", self.path.display(), as_text(&stripes, may_buffer)?))
+            emit(&format!("{}\n{}", self.path.display(), as_text(&stripes, explanation)?))
         }
     }
+}
+
+/// A directory that was once made disjoint has no setting for its writes.
+fn get(path: &Path) -> Result<Stripes> {
+    Ok(match striping::get(path)? {
+        Stripes::Directory(old @ Striping { disjoint: Some(true), .. }) => {
+            Stripes::Directory(Striping { buffered: None, disjoint: None, ..old })
+        }
+        stripes => stripes,
+    })
 }
 
 impl SetStripe {
@@ -76,21 +90,20 @@ impl SetStripe {
             "there is no directory {}; make it first",
             self.path.display()
         );
-        let buffered = (self.buffered || self.disjoint || self.no_buffered).then_some(!self.no_buffered);
-        let disjoint = buffered.map(|_| self.disjoint);
+        let is_default = self.write_behind || self.disjoint;
+        let buffered = ((self.buffered || self.no_buffered) && !is_default).then_some(self.buffered);
+        let disjoint = buffered.map(|_| false);
         let mut striping =
             Striping { unit: self.unit, count: self.count, code: self.code, buffered, disjoint };
-        // A directory's layout and its buffering are chosen separately: setting only one of them keeps the other.
+        // A directory's layout and its writes are chosen separately: setting only one of them keeps the other.
         if self.path.is_dir()
-            && let Stripes::Directory(old) = striping::get(&self.path)?
+            && let Stripes::Directory(old) = get(&self.path)?
         {
-            let sets_buffering_only =
-                buffered.is_some() && (self.unit, self.count, self.code) == (None, None, None);
-            striping = striping.or(if sets_buffering_only {
-                old
-            } else {
-                Striping { buffered: old.buffered, disjoint: old.disjoint, ..Striping::default() }
-            });
+            if buffered.is_none() && !is_default {
+                (striping.buffered, striping.disjoint) = (old.buffered, old.disjoint);
+            } else if (self.unit, self.count, self.code) == (None, None, None) {
+                (striping.unit, striping.count, striping.code) = (old.unit, old.count, old.code);
+            }
         }
         striping::set(&self.path, striping)?;
         if self.json { GetStripe { path: self.path, json: true }.run() } else { Ok(()) }
@@ -98,21 +111,20 @@ impl SetStripe {
 }
 
 fn as_json(stripes: &Stripes) -> Value {
-    let FileStripes { code, first_code, unit, chunk, large_chunk, buffered, disjoint, groups, servers } =
-        match stripes {
-            Stripes::File(file) => file,
-            Stripes::Directory(Striping { unit, count, code, buffered, disjoint }) => {
-                let (code, buffered) = (code.map(|code| code.to_string()), *buffered == Some(true));
-                return json!({
-                    "kind": "directory",
-                    "code": code,
-                    "unit": unit,
-                    "count": count,
-                    "buffered": buffered,
-                    "disjoint": *disjoint == Some(true),
-                });
-            }
-        };
+    let FileStripes { code, first_code, unit, chunk, large_chunk, groups, servers, .. } = match stripes {
+        Stripes::File(file) => file,
+        Stripes::Directory(Striping { unit, count, code, .. }) => {
+            let code = code.map(|code| code.to_string());
+            return json!({
+                "kind": "directory",
+                "code": code,
+                "unit": unit,
+                "count": count,
+                "buffered": setting(stripes) == Some(true),
+                "disjoint": false,
+            });
+        }
+    };
     let ids = Vec::from_iter(servers.keys().map(ToString::to_string));
     let servers = servers.iter().map(|(id, address)| json!({ "id": id.to_string(), "address": address }));
     let groups = groups.iter().map(|(id, members)| {
@@ -126,39 +138,55 @@ fn as_json(stripes: &Stripes) -> Value {
         "chunk": chunk,
         "large_chunk": large_chunk,
         "count": servers.len(),
-        "buffered": buffered,
-        "disjoint": disjoint,
+        "buffered": setting(stripes) == Some(true),
+        "disjoint": false,
         "servers": Value::from_iter(servers),
         "groups": Value::from_iter(groups),
     })
 }
 
-fn writes(buffered: bool, disjoint: bool, may_buffer: bool) -> String {
-    let chosen = match (buffered, disjoint) {
-        (false, _) => return "on disk at once".into(),
-        (true, false) => "buffered",
-        (true, true) => "buffered, disjoint",
-    };
-    let exception = ", but not on this mount, which `sync` does not reach; see `mount --ignore-syncfs`";
-    format!("{chosen}{}", if may_buffer { "" } else { exception })
+/// See [`Striping::buffered`].
+fn setting(stripes: &Stripes) -> Option<bool> {
+    match stripes {
+        Stripes::File(file) => (file.buffered || !file.takes_claims).then_some(file.buffered),
+        Stripes::Directory(striping) => striping.buffered,
+    }
 }
 
-fn as_text(stripes: &Stripes, may_buffer: bool) -> Result<String> {
-    let FileStripes { code, first_code, unit, chunk, large_chunk, buffered, disjoint, groups, servers } =
-        match stripes {
-            Stripes::File(file) => file,
-            Stripes::Directory(Striping { unit, count, code, buffered, disjoint }) => {
-                let shown =
-                    |value: &Option<u32>| value.map_or("the default".to_owned(), |value| value.to_string());
-                return Ok(format!(
-                    "  code   {}\n  unit   {}\n  count  {}\n  writes {}\n",
-                    code.map_or("the default".to_owned(), |code| code.to_string()),
-                    shown(unit),
-                    shown(count),
-                    writes(*buffered == Some(true), *disjoint == Some(true), may_buffer)
-                ));
-            }
-        };
+/// What this mount does with writes there: a word for programs, and the same for people.
+fn writes(stripes: &Stripes, mount: MountWrites) -> (&'static str, &'static str) {
+    match (setting(stripes), mount) {
+        (Some(false), MountWrites::UnreachedBySync | MountWrites::Behind | MountWrites::Synchronous) => {
+            ("synchronous", "on disk at once")
+        }
+        (_, MountWrites::UnreachedBySync) => (
+            "synchronous",
+            "on disk at once, but only on this mount, which `sync` does not reach; see `mount --ignore-syncfs`",
+        ),
+        (Some(true), _) => ("buffered", "buffered"),
+        (_, MountWrites::Buffered) => ("buffered", "buffered, because this mount is --buffered"),
+        (None, MountWrites::Synchronous) => {
+            ("synchronous", "on disk at once, because this mount is --synchronous")
+        }
+        (None, MountWrites::Behind) => ("behind", "written behind, and on disk by fsync or close"),
+    }
+}
+
+fn as_text(stripes: &Stripes, writes: &str) -> Result<String> {
+    let FileStripes { code, first_code, unit, chunk, large_chunk, groups, servers, .. } = match stripes {
+        Stripes::File(file) => file,
+        Stripes::Directory(Striping { unit, count, code, .. }) => {
+            let shown =
+                |value: &Option<u32>| value.map_or("the default".to_owned(), |value| value.to_string());
+            return Ok(format!(
+                "  code   {}\n  unit   {}\n  count  {}\n  writes {}\n",
+                code.map_or("the default".to_owned(), |code| code.to_string()),
+                shown(unit),
+                shown(count),
+                writes
+            ));
+        }
+    };
     let first = first_code.map(|code| format!(", and {code} for the first chunk")).unwrap_or_default();
     let later = large_chunk
         .map(|size| format!(", and {size} after the first {}", layout::SMALL_CHUNKS))
@@ -166,7 +194,7 @@ fn as_text(stripes: &Stripes, may_buffer: bool) -> Result<String> {
     let mut text = format!(
         "  code   {code}{first}\n  unit   {unit}\n  chunk  {chunk}{later}\n  count  {}\n  writes {}\n",
         servers.len(),
-        writes(*buffered, *disjoint, may_buffer)
+        writes
     );
     writeln!(text, "\n  server  id                address")?;
     for (number, (id, address)) in servers.iter().enumerate() {

@@ -72,8 +72,6 @@ pub struct Options {
     ///
     /// Turn it on, on every node of a job, for checkpoints that are synced before they are relied on. See `journal/write-behind.md`.
     pub write_behind: Option<usize>,
-    /// Whether the user promises, of every buffered file, that no node reads or overwrites another's bytes before a sync.
-    pub disjoint: bool,
     /// Read-ahead begins once a descriptor has read this many bytes in sequence. `None` switches it off.
     pub read_ahead_after: Option<u64>,
     /// The most bytes that it holds ahead of all its readers together.
@@ -102,7 +100,6 @@ impl Default for Options {
             proxy_above: 64,
             buffered: false,
             write_behind: None,
-            disjoint: false,
             read_ahead_after: Some(64 << 10),
             read_ahead_memory: crate::ReadAhead::MEMORY_MIN,
             read_cache: None,

@@ -52,13 +52,26 @@ pub struct FileStripes {
     pub large_chunk: Option<u32>,
     /// Whether every mount buffers writes to it.
     pub buffered: bool,
-    /// See [`Striping::disjoint`].
-    pub disjoint: bool,
+    /// Whether it may be written behind.
+    pub takes_claims: bool,
     /// Each group's members, by seat, as positions in `servers`. With their ids, 300 groups of 16+4 would not fit in an
     /// extended attribute.
     pub groups: BTreeMap<GroupId, Vec<usize>>,
     /// Where each server listens. There are as many as the stripe count.
     pub servers: BTreeMap<ServerId, String>,
+}
+
+/// What a mount does with the writes to a file that has no setting of its own.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum MountWrites {
+    /// It stores every file's at once, because `syncfs` does not reach it.
+    UnreachedBySync,
+    /// It writes streams behind.
+    Behind,
+    /// It stores them at once.
+    Synchronous,
+    /// It buffers every file's under permits.
+    Buffered,
 }
 
 /// What is written to a directory's attribute.
@@ -92,8 +105,8 @@ pub(crate) fn read_attribute<T: DeserializeOwned>(path: &Path, name: &str) -> Re
     postcard::from_bytes(&value[..length]).map_err(|_| Error::Foreign(path.to_owned()))
 }
 
-/// Asks the mount whether it buffers at all. One that `syncfs` does not reach does not.
-pub fn may_buffer(path: &Path) -> Result<bool, Error> {
+/// Asks the mount how it treats writes.
+pub fn mount_writes(path: &Path) -> Result<MountWrites, Error> {
     read_attribute(path, MAY_BUFFER)
 }
 

@@ -138,9 +138,6 @@ impl Header {
     }
 }
 
-/// The environment variable with which `stripeline run --disjoint` has the preload library ask [`Question::Disjoint`].
-pub const DISJOINT_VARIABLE: &std::ffi::CStr = c"STRIPELINE_DISJOINT";
-
 /// The environment variable with which `stripeline run --large-buffers` has the preload library enlarge stdio's buffers.
 pub const LARGE_BUFFERS_VARIABLE: &std::ffi::CStr = c"STRIPELINE_LARGE_BUFFERS";
 
@@ -179,8 +176,6 @@ pub enum Question {
     Propose(Shift),
     /// A write will end at this offset, beyond [`Terms::width`]. The mount widens the file, and its later passes say so.
     Widen(u64),
-    /// The descriptor is to count as write-only when permits to buffer are granted: `stripeline run --disjoint`.
-    Disjoint,
     /// Is this a mount at all? A directory may be asked this too.
     Hello,
     /// Every buffered write of the mount is to be on disk, as for `syncfs`. Likewise.

@@ -154,10 +154,6 @@ rules! {
     AcceptLateTruncate,
     /// An open returns without waiting for the permits to buffer that it ends.
     OpenWithoutRecall,
-    /// Write-only clients buffer although another client reads the file.
-    BufferBesideReader,
-    /// A client that has a file open only to write opens it to read, and does not tell the service.
-    ReopenSilently,
     /// The service commits a truncate while other clients have permits to buffer.
     TruncateUnderBuffers,
     /// A client goes on sending its buffered writes after its lease has lapsed.

@@ -1,4 +1,4 @@
-"""Two jobs on one node write separate parts of a `--disjoint` file. One is requeued, and its old run writes once more. The other
+"""Two jobs on one node write separate parts of a shared file. One is requeued, and its old run writes once more. The other
 job's next write must still be saved.
 
 Control: the old run writes nothing more.
@@ -8,7 +8,7 @@ import os
 import subprocess
 import time
 
-from cluster import BINARY, Cluster, run
+from cluster import Cluster
 from jobs import read
 from verdict import CONTROL, conclude
 
@@ -29,7 +29,6 @@ def start(mount, job, restarts):
 cluster = Cluster(4).launch()
 here, there = cluster.mount("here") / "run", cluster.mount("there") / "run"
 here.mkdir()
-run(BINARY, "setstripe", here, "--disjoint")
 old, other, new = start(here, 7, 0), start(here, 8, 0), start(there, 7, 1)
 assert new("os.pwrite(f, b'new', 0); os.fsync(f)")
 time.sleep(0.5)

@@ -248,9 +248,7 @@ pub fn spring(rule: Sabotage, seed: u64) -> Report {
         }
         Sabotage::FenceNoBuffers => stage(seed, Tracing::Off, permits::plan, permits::flush_under_a_reader),
         Sabotage::FlushAfterLapse => stage(seed, Tracing::Off, permits::plan, permits::flush_after_lapse),
-        Sabotage::OpenWithoutRecall | Sabotage::BufferBesideReader | Sabotage::ReopenSilently => {
-            simulate(seed, Tracing::Off, Plan::draw_buffered)
-        }
+        Sabotage::OpenWithoutRecall => simulate(seed, Tracing::Off, Plan::draw_buffered),
         Sabotage::FenceNoWriters | Sabotage::ResumeFencedWriter | Sabotage::FenceBesideLiveWriter => {
             use requeues::Sequel::{RankJoins, SuccessorOpens};
             let sequel = if rule == Sabotage::FenceBesideLiveWriter { RankJoins } else { SuccessorOpens };

@@ -304,8 +304,6 @@ pub(crate) struct Worker {
     pub(crate) access: Access,
     /// Whether the files that it creates are never confined to one group.
     pub(crate) stripes_widely: bool,
-    /// Whether the descriptor that is open has been declared disjoint.
-    is_disjoint: bool,
     /// Tells this open from all others.
     descriptor: u64,
     /// Whether it is killed at random, as the plan says.
@@ -329,7 +327,6 @@ impl Worker {
             opened: Duration::ZERO,
             access: Access::READ_WRITE,
             stripes_widely: false,
-            is_disjoint: false,
             descriptor: 0,
             is_mortal: false,
             kill: None,
@@ -506,7 +503,7 @@ impl Worker {
         let (began, nth) = (self.workload.0.world.elapsed(), self.workload.0.ledger.lock().callers.len());
         let created = self.record(call, create, |created| Outcome::File(created.handle.id().0)).await?;
         self.close();
-        (self.open, self.opened, self.is_disjoint) = (Some(created.handle), began, false);
+        (self.open, self.opened) = (Some(created.handle), began);
         let ledger = &mut *self.workload.0.ledger.lock();
         ledger.descriptors += 1;
         self.descriptor = ledger.descriptors;

@@ -1,13 +1,12 @@
 //! The contract of buffered writes, as changes to a history that is then judged by the strict rules.
 //!
-//! Each change is one thing that the user gives up. A descriptor that was not declared disjoint comes after every write that
+//! Each change is one thing that the user gives up. A descriptor comes after every write that
 //! has returned, on any node, even before that write is synced, and whatever has become of its own lease.
 //!
 //! | what is given up | how the history changes |
 //! |---|---|
 //! | A write that was not synced may be lost with its node, or with an error. | The write has no outcome, but ends when it returned. |
 //! | Another node's `stat` need not cover a write until it is synced. | The `stat` began before the write. |
-//! | Nodes that were declared disjoint may overwrite each other in any order until they sync. | The first write lasted until the second began. |
 
 use crate::{Call, Event, History, Outcome};
 
@@ -29,20 +28,13 @@ pub struct Caller {
 pub enum View {
     /// It has the file open, even if only to write, and so comes after all of them.
     Reading,
-    /// It was declared disjoint. It comes after those that were made through a descriptor that was not.
-    WriteOnly,
     /// It has not opened the file, and comes after none.
     ByName,
 }
 
 impl Caller {
     fn may_miss(self, writer: Self) -> bool {
-        self.node != writer.node
-            && match self.view {
-                View::Reading => false,
-                View::WriteOnly => writer.view != View::Reading,
-                View::ByName => true,
-            }
+        self.node != writer.node && self.view == View::ByName
     }
 }
 
@@ -85,15 +77,11 @@ pub(crate) fn relax(history: &History, callers: &[Caller], unsynced: Unsynced) -
         }
         let (must_stay, stored_by) = (relaxed[index].is_definite(), stored_by.unwrap_or(u64::MAX));
         for (other, (event, caller)) in later().take_while(|(_, (event, _))| event.start <= stored_by) {
-            match event.call {
-                _ if !caller.may_miss(writer) => {}
-                Call::Read { .. } | Call::Stat { .. } if must_stay => {
-                    relaxed[other].start = relaxed[other].start.min(change.start)
-                }
-                Call::Write { .. } if overlap(&change.call, &event.call) => {
-                    relaxed[index].end = relaxed[index].end.max(event.start);
-                }
-                _ => {}
+            if must_stay
+                && caller.may_miss(writer)
+                && matches!(event.call, Call::Read { .. } | Call::Stat { .. })
+            {
+                relaxed[other].start = relaxed[other].start.min(change.start);
             }
         }
     }
@@ -128,12 +116,4 @@ fn stored_without_own_sync(calls: &[(&Event, Caller)], write: &Event, writer: Ca
     };
     let later = on_file().filter(|(event, _)| event.start > write.end && event.is_definite());
     later.filter(shows_it_stored).map(|(event, _)| event.end).min().or(is_safe.then_some(u64::MAX))
-}
-
-fn overlap(a: &Call, b: &Call) -> bool {
-    let (&Call::Write { offset: a, len: a_len, .. }, &Call::Write { offset: b, len: b_len, .. }) = (a, b)
-    else {
-        return false;
-    };
-    a < b.saturating_add(b_len) && b < a.saturating_add(a_len)
 }

@@ -366,13 +366,13 @@ fn a_sync_says_nothing_of_a_lost_write_once_another_node_has_emptied_the_file() 
 }
 
 #[test]
-fn a_write_only_node_may_miss_a_write_that_was_never_synced_but_not_a_newer_one_that_was() {
+fn a_stat_by_name_may_miss_a_write_that_was_never_synced_but_not_a_newer_one_that_was() {
     let with = |size| {
         let calls = [
-            (0, View::WriteOnly, write(1..2, 0..100, 1)),
-            (1, View::WriteOnly, write(3..4, 0..50, 2)),
-            (1, View::WriteOnly, sync(5..6, Outcome::Done)),
-            (2, View::WriteOnly, stat(7..8, size)),
+            (0, View::Reading, write(1..2, 0..100, 1)),
+            (1, View::Reading, write(3..4, 0..50, 2)),
+            (1, View::Reading, sync(5..6, Outcome::Done)),
+            (2, View::ByName, stat(7..8, size)),
         ];
         buffered_verdict_with(&calls, healthy)
     };
@@ -389,15 +389,13 @@ fn only_another_node_that_cannot_read_may_miss_a_write_before_its_sync() {
         ])
     };
     assert_eq!(with(View::Reading, 1, View::ByName, 3..4), None);
-    assert_eq!(with(View::WriteOnly, 1, View::WriteOnly, 3..4), None);
-    assert_eq!(with(View::WriteOnly, 1, View::ByName, 7..8), Some(Kind::TooShort));
-    assert_eq!(with(View::WriteOnly, 1, View::Reading, 3..4), Some(Kind::TooShort));
-    assert_eq!(with(View::Reading, 1, View::WriteOnly, 3..4), Some(Kind::TooShort));
-    assert_eq!(with(View::WriteOnly, 0, View::ByName, 3..4), Some(Kind::TooShort));
+    assert_eq!(with(View::Reading, 1, View::ByName, 7..8), Some(Kind::TooShort));
+    assert_eq!(with(View::Reading, 1, View::Reading, 3..4), Some(Kind::TooShort));
+    assert_eq!(with(View::Reading, 0, View::ByName, 3..4), Some(Kind::TooShort));
 }
 
 #[test]
-fn a_write_that_may_be_lost_can_vanish_but_not_land_over_a_later_one_unless_both_are_disjoint() {
+fn a_write_that_may_be_lost_can_vanish_but_not_land_over_a_later_one() {
     let with = |first, second| {
         buffered_verdict(&[
             (0, first, write(1..2, 0..100, 1)),
@@ -406,9 +404,7 @@ fn a_write_that_may_be_lost_can_vanish_but_not_land_over_a_later_one_unless_both
             (2, View::Reading, read(7..8, &[(1, 100)])),
         ])
     };
-    assert_eq!(with(View::WriteOnly, View::WriteOnly), None);
-    assert_eq!(with(View::WriteOnly, View::Reading), Some(Kind::Stale));
-    assert_eq!(with(View::Reading, View::WriteOnly), Some(Kind::Stale));
+    assert_eq!(with(View::Reading, View::Reading), Some(Kind::Stale));
     let vanishes = [
         (0, View::Reading, write(1..2, 0..100, 1)),
         (0, View::Reading, sync(3..4, Outcome::Done)),
@@ -417,21 +413,6 @@ fn a_write_that_may_be_lost_can_vanish_but_not_land_over_a_later_one_unless_both
         (1, View::Reading, read(9..10, &[(1, 100)])),
     ];
     assert_eq!(buffered_verdict(&vanishes), None);
-}
-
-#[test]
-fn write_only_nodes_overwrite_each_other_in_order_only_after_a_sync() {
-    let with = |first_sync| {
-        buffered_verdict(&[
-            (0, View::WriteOnly, write(1..2, 0..100, 1)),
-            (0, View::WriteOnly, sync(first_sync, Outcome::Done)),
-            (1, View::WriteOnly, write(5..6, 0..100, 2)),
-            (1, View::WriteOnly, sync(7..8, Outcome::Done)),
-            (2, View::Reading, read(11..12, &[(1, 100)])),
-        ])
-    };
-    assert_eq!(with(9..10), None);
-    assert_eq!(with(3..4), Some(Kind::Stale));
 }
 
 #[test]

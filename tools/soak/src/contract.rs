@@ -2,12 +2,7 @@
 
 use std::ops::RangeInclusive;
 
-use checker::{Call, Caller, Event, History, Summary, View, Violation};
-
-/// In a buffered load, two clients in three open the shared files only to write, and declare them disjoint.
-pub(crate) fn is_write_only(client: u32) -> bool {
-    !client.is_multiple_of(3)
-}
+use checker::{Caller, Event, History, Summary, View, Violation};
 
 /// `cut_off` are the times during which a mount may have been dead, without its lease or unable to write. If they are
 /// not known, any write that was not synced may be lost.
@@ -19,13 +14,8 @@ pub fn check_buffered(
     cut_off: Option<&[RangeInclusive<u64>]>,
 ) -> Result<Summary, Violation> {
     let caller = |event: &Event| {
-        let view = if is_write_only(event.client) && !matches!(event.call, Call::Read { .. }) {
-            View::WriteOnly
-        } else {
-            View::Reading
-        };
         let may_lose_buffer = cut_off.is_none_or(|windows| windows.iter().any(|it| event.start <= *it.end()));
-        Caller { node: event.client, descriptor: 0, view, may_lose_buffer }
+        Caller { node: event.client, descriptor: 0, view: View::Reading, may_lose_buffer }
     };
     checker::check_buffered(history, &Vec::from_iter(history.events().iter().map(caller)))
 }

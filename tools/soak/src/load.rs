@@ -109,8 +109,9 @@ impl Client {
         self.close(file)
     }
 
+    /// In a buffered load, two clients in three open the shared files only to write.
     fn is_write_only(&self) -> bool {
-        self.buffered && crate::contract::is_write_only(self.number)
+        self.buffered && !self.number.is_multiple_of(3)
     }
 
     fn close(&mut self, file: Opened) -> Result<()> {

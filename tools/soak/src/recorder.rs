@@ -6,7 +6,6 @@
 use std::collections::BTreeSet;
 use std::fs::File;
 use std::io;
-use std::os::fd::AsFd;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
@@ -58,11 +57,10 @@ impl Recorder {
         self.open_with(Call::Create { name: name.into(), exclusive }, name, flags | OFlags::RDWR)
     }
 
-    /// Opens a file only to write, creating it if need be, and makes the promise of `stripeline run --disjoint`.
+    /// Opens a file only to write, creating it if need be.
     pub fn create_write_only(&mut self, name: &str) -> Result<Option<Opened>> {
         let call = Call::Create { name: name.into(), exclusive: false };
-        let opened = self.open_with(call, name, OFlags::CREATE | OFlags::WRONLY)?;
-        Ok(opened.inspect(|opened| bypass::declare_disjoint(opened.file.as_fd())))
+        self.open_with(call, name, OFlags::CREATE | OFlags::WRONLY)
     }
 
     /// Opens a file that exists.

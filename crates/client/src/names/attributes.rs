@@ -34,8 +34,8 @@ pub enum Stripes {
         groups: Vec<Group>,
         /// Whether every mount buffers writes to it.
         buffered: bool,
-        /// See [`Striping::disjoint`].
-        disjoint: bool,
+        /// See [`Contents::takes_claims`].
+        takes_claims: bool,
     },
     /// A directory's default.
     Directory(Striping),
@@ -278,9 +278,9 @@ impl Client {
     /// The striping of a regular file or a directory.
     pub async fn get_stripes(&self, id: FileId) -> Result<Stripes> {
         match self.ask(Describe(id)).await?.body {
-            Body::File(Contents { layout, buffered, disjoint, .. }) => {
+            Body::File(Contents { layout, buffered, takes_claims, .. }) => {
                 let groups = self.meta().call(FetchGroups(layout.groups.clone())).await?;
-                Ok(Stripes::File { layout, groups, buffered, disjoint })
+                Ok(Stripes::File { layout, groups, buffered, takes_claims })
             }
             Body::Directory(striping) => Ok(Stripes::Directory(striping)),
             Body::Other => Err(Refusal::Invalid.into()),

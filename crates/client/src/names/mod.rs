@@ -130,8 +130,7 @@ impl Client {
         }
     }
 
-    /// Gives the client a way to tell that all its callers have stopped waiting at once, and says no from then on. Writes
-    /// that were buffered beside other nodes then overwrite nothing: see [`crate::Handle::leave_buffered_writes`].
+    /// Gives the client a way to tell that all its callers have stopped waiting at once, and says no from then on.
     pub fn watch_callers(&self, are_there: impl Fn() -> bool + Send + Sync + 'static) {
         self.0.session.callers.get_or_init(|| Liveness::new(are_there));
     }

@@ -294,20 +294,13 @@ impl Client {
         }
     }
 
-    /// Waits for the writes that other clients have buffered, if the file is open here.
-    pub(super) async fn await_others_buffers(&self, id: FileId) -> Result<()> {
-        let Some(reader) = Handle::reopen(self, id) else { return Ok(()) };
-        reader.declare_access(Access::READ).await
-    }
-
     async fn adopt(&self, committed: Committed<'_>, access: Access) -> Result<Option<Handle>> {
         let Committed { reservation, intent, asked, reply } = committed;
         let Opened { inode, grant, token, is_written_elsewhere, headrooms, .. } = reply;
         let id = inode.attributes.id;
         let Body::File(contents) = &inode.body else { return Err(Refusal::Invalid.into()) };
-        let is_disjoint = contents.disjoint || intent.disjoint_mount;
-        let usage = intent.usage(contents.buffered, contents.disjoint);
-        let granted = usage.map(|usage| Granted { usage, grant, is_disjoint });
+        let usage = intent.usage(contents.buffered, false);
+        let granted = usage.map(|usage| Granted { usage, grant });
         let writer = token.map(|token| (token, inode.attributes, headrooms));
         let Some(handle) =
             Handle::adopt(self, reservation, id, self.file(id, contents).await?, granted, writer)

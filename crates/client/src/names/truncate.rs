@@ -41,10 +41,9 @@ pub enum Movers {
 }
 
 impl Client {
-    /// Prepares for [`crate::Handle::set_attributes_at_same_size`]. It waits for what other clients have buffered, and for
+    /// Prepares for [`crate::Handle::set_attributes_at_same_size`]. It waits for
     /// the changes to an open file's size that are under way. It changes no byte.
     pub async fn outlast_changes(&self, id: FileId) -> Result<Movers> {
-        self.await_others_buffers(id).await?;
         let file = self.session().file(id).ok_or(Refusal::NotFound)?;
         Ok(if file.for_user(self.credentials().uid).outlast_changes().await? {
             Movers::Live

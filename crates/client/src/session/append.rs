@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use protocol::namespace::{Access, LeaseId, Lock, LockFamily, LockMode, LockOwner, Refusal};
+use protocol::namespace::{LeaseId, Lock, LockFamily, LockMode, LockOwner, Refusal};
 use protocol::size::Reach;
 use tokio::time::Instant;
 
@@ -72,8 +72,7 @@ impl Handle {
     /// Returns the lease of the caller's locks, if it has any.
     async fn prepare_append(&self) -> Result<Option<LeaseId>> {
         self.drain().await?;
-        // An append reads the size, so other clients must stop buffering.
-        self.declare_access(Access::READ).await?;
+        self.review_losses().await;
         // This is not kept while the append waits for its turn, because the append before it would wait for it.
         Ok(self.0.watch.begin_change()?.map(|change| change.lease()))
     }

@@ -29,14 +29,8 @@ pub(super) const RECALLS_PER_USER_MAX: usize = 256;
 /// What the client knows about its permit on one buffered file.
 #[derive(Default)]
 pub(super) struct FilePermit {
-    /// The descriptors whose calls must come after what other clients have written: all but the disjoint ones.
-    readers: BTreeSet<Descriptor>,
     writers: BTreeSet<Descriptor>,
-    /// Whether the file or the mount makes every descriptor that can write disjoint.
-    is_disjoint: bool,
-    held: Option<(PermitId, Permit)>,
-    /// Whether other clients may be buffering, because the service has been told that the hold is write-only.
-    others_may_buffer: bool,
+    held: Option<PermitId>,
     /// Whether the service has answered a request for a permit, and has made no offer since.
     has_asked: bool,
     /// Whether a process has been given a capability. Its reads and writes would go past the buffer. Also set by
@@ -61,7 +55,6 @@ pub(super) struct Permits {
 pub(crate) struct Granted {
     pub usage: Usage,
     pub grant: Grant,
-    pub is_disjoint: bool,
 }
 
 impl FilePermit {
@@ -69,41 +62,25 @@ impl FilePermit {
         !self.writers.is_empty() && !self.has_guests
     }
 
-    /// The holder of an exclusive permit need not announce a reader, because it exchanges that permit before any other
-    /// client gets one.
-    fn may_read(&self) -> bool {
-        !self.others_may_buffer
-            || matches!(self.held, Some((_, Permit::Exclusive)))
-            || sabotaged(Sabotage::ReopenSilently)
-    }
-
     fn needs_exchange(&self, recalled: &BTreeSet<PermitId>) -> bool {
-        let has_reader = !self.readers.is_empty();
-        let must_announce_reader = has_reader && !self.may_read();
         match self.held {
-            Some((id, _)) => must_announce_reader || recalled.contains(&id) || self.has_guests,
-            None => {
-                let has_become_write_only = !has_reader && !self.others_may_buffer;
-                must_announce_reader || self.wants_permit() && (!self.has_asked || has_become_write_only)
-            }
+            Some(id) => recalled.contains(&id) || self.has_guests,
+            None => self.wants_permit() && !self.has_asked,
         }
     }
 
-    /// Whether an open may return.
-    fn is_ready_for(&self, descriptor: Descriptor) -> bool {
-        (self.may_read() || !self.readers.contains(&descriptor))
-            && (self.has_asked || !self.wants_permit() || !self.writers.contains(&descriptor))
+    /// Whether an open for writing may return.
+    fn is_ready(&self) -> bool {
+        self.has_asked || !self.wants_permit()
     }
 
     pub fn close(&mut self, descriptor: Descriptor) {
-        self.readers.remove(&descriptor);
         self.writers.remove(&descriptor);
     }
 
     /// Whether a process may go straight to the servers. If so, the file is not buffered here until it has been closed.
     pub fn admit_guest(&mut self) -> bool {
-        let expects_permit = !self.writers.is_empty() && self.readers.is_empty();
-        self.has_guests |= self.held.is_none() && !self.is_exchanging && !expects_permit;
+        self.has_guests |= self.held.is_none() && !self.is_exchanging;
         self.has_guests
     }
 }
@@ -141,7 +118,7 @@ impl Session {
         Intent {
             wanted,
             buffered_mount: options.buffered,
-            disjoint_mount: options.disjoint,
+            disjoint_mount: false,
             is_writer: wanted.is_some(),
         }
     }
@@ -168,10 +145,9 @@ impl Session {
 
     /// Acts on the answer to the open that has just added `file` to the state.
     pub(super) fn begin_permit(self: &Arc<Self>, state: &mut State, file: FileId, granted: Granted) {
-        let Granted { usage, grant, is_disjoint } = granted;
+        let Granted { usage, grant } = granted;
         let Some(open) = state.files.get_mut(&file) else { return };
-        open.permit =
-            Some(FilePermit { others_may_buffer: usage.write_only, is_disjoint, ..FilePermit::default() });
+        open.permit = Some(FilePermit::default());
         // An open that had to wait has been given nothing, so it asks again at once.
         if grant != Grant::AfterRecall {
             self.accept(state, file, usage, grant);
@@ -253,9 +229,9 @@ impl Session {
         };
         permit.has_asked = true;
         if let Grant::Permit(granted) = grant {
-            permit.held = Some((id, granted));
+            permit.held = Some(id);
             buffer.set_buffering(match granted {
-                Permit::WriteOnly => Buffering::WriteOnly,
+                Permit::WriteOnly => Buffering::None,
                 Permit::Exclusive => Buffering::Exclusive,
             });
         } else {
@@ -296,16 +272,14 @@ impl Session {
     async fn exchange(self: &Arc<Self>, file: FileId, hold: HoldId) -> Result<()> {
         self.report_losses(&self.patient).await?;
         let lease = self.until(|state| state.lease).await;
-        let (usage, others_may_buffer) = {
+        let usage = {
             let state = &mut *self.state.lock();
             let id = PermitId(state.next());
             let Some(permit) = state.permit_under(file, hold) else { return Ok(()) };
-            let usage =
-                Usage { write_only: permit.readers.is_empty(), wanted: permit.wants_permit().then_some(id) };
+            let usage = Usage { write_only: false, wanted: permit.wants_permit().then_some(id) };
             permit.held = None;
             permit.has_asked &= usage.wanted.is_some();
-            permit.others_may_buffer |= usage.write_only;
-            (usage, permit.others_may_buffer)
+            usage
         };
         let grant = match self.patient.call(Exchange { file, hold: Hold { lease, id: hold }, usage }).await? {
             Ok(grant) => grant,
@@ -316,13 +290,6 @@ impl Session {
             // The file has been closed here, or was deleted while this client had no lease.
             Err(_) => Grant::Nothing,
         };
-        if others_may_buffer && !usage.write_only {
-            if grant == Grant::AfterRecall {
-                self.patient.call(AwaitRecall(file)).await?;
-            }
-            // One of them may have lost writes since the open, so a reader's sync must ask.
-            self.state.lock().files.entry(file).and_modify(|open| open.may_lack_writes = true);
-        }
         if grant == Grant::Permit(Permit::Exclusive) {
             self.review_runs(file).await?;
         }
@@ -333,10 +300,7 @@ impl Session {
             self.file(file).inspect(|file| file.learn(contents.generation, contents.mtime_order));
         }
         let state = &mut *self.state.lock();
-        if state.lease == Some(lease)
-            && let Some(permit) = state.permit_under(file, hold)
-        {
-            permit.others_may_buffer = usage.write_only;
+        if state.lease == Some(lease) && state.permit_under(file, hold).is_some() {
             self.accept(state, file, usage, grant);
         }
         Ok(())
@@ -344,15 +308,6 @@ impl Session {
 }
 
 impl Handle {
-    /// Promises that this descriptor neither reads nor overwrites bytes that other clients have not synced, so that it
-    /// counts as write-only.
-    pub async fn declare_disjoint(&self) -> Result<()> {
-        self.redeclare(|permit, descriptor| {
-            permit.has_asked &= !permit.readers.remove(&descriptor) || permit.held.is_some();
-        })
-        .await
-    }
-
     /// Gives the file's permit back now, so that no node doubts the file if this one dies before its close is reported.
     pub async fn end_buffering(&self) {
         let (session, file) = (&self.0.watch.session, self.id());
@@ -366,26 +321,18 @@ impl Handle {
         session.until(|state| state.permit_of(file).is_none_or(is_over).then_some(())).await;
     }
 
-    /// Adds to what this descriptor is used for. Unless it is disjoint, that waits for the buffers of other clients.
+    /// For a new descriptor. If it is for writing, this waits until the service has been asked for a permit.
     pub(crate) async fn declare_access(&self, access: Access) -> Result<()> {
         self.review_losses().await;
-        self.redeclare(|permit, descriptor| {
-            let writes = access.includes(Access::WRITE);
-            permit.readers.extend((!(writes && permit.is_disjoint)).then_some(descriptor));
-            permit.writers.extend(writes.then_some(descriptor));
-        })
-        .await
-    }
-
-    async fn redeclare(&self, change: impl FnOnce(&mut FilePermit, Descriptor)) -> Result<()> {
-        let (session, file, descriptor) = (&self.0.watch.session, self.id(), self.0.watch.descriptor);
+        let (session, file) = (&self.0.watch.session, self.id());
         {
             let state = &mut *session.state.lock();
-            let Some(permit) = state.permit_of(file) else { return Ok(()) };
-            change(permit, descriptor);
+            let Some(permit) = state.permit_of(file).filter(|_| access.includes(Access::WRITE)) else {
+                return Ok(());
+            };
+            permit.writers.insert(self.0.watch.descriptor);
             session.review_permit(state, file);
         }
-        let ready = session.until(|state| state.permit_of(file)?.is_ready_for(descriptor).then_some(()));
-        session.despite_a_lapse(ready).await
+        session.despite_a_lapse(session.until(|state| state.permit_of(file)?.is_ready().then_some(()))).await
     }
 }

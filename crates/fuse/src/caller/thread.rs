@@ -101,12 +101,6 @@ impl Thread {
         self.stat_field(6).is_none_or(|flags| flags & PF_EXITING != 0)
     }
 
-    /// For one that is exiting: whether a signal has made it. This can block too.
-    pub(crate) fn was_killed(self) -> bool {
-        const EXIT_CODE: usize = 49;
-        self.stat_field(EXIT_CODE).is_none_or(|status| libc::WIFSIGNALED(status as i32))
-    }
-
     /// This can block too.
     pub(crate) fn is_dumping_core(self) -> bool {
         const PF_DUMPCORE: u64 = 0x200;

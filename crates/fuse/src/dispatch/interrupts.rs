@@ -8,14 +8,12 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use client::Handle;
 use fuser::RequestId;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
 use crate::caller::signals::{SIGNAL_POLL, is_doomed};
 use crate::caller::thread::Thread;
-use crate::ops::open::EXIT_STALL_MAX;
 
 /// The requests that end at the kernel's report of a signal.
 #[derive(Clone, Default)]
@@ -55,8 +53,6 @@ pub(crate) enum GiveUpOn {
     Signal(Interrupt),
     /// A signal that ends this thread.
     Death(Thread),
-    /// The same, once this file's buffered writes can no longer land over those of the thread's successor.
-    DeathInClose(Thread, Handle),
     /// Any signal, once the request is slow: the best that can be done for a caller that we cannot see.
     SignalIfSlow(Interrupt),
     /// The request runs until it ends by itself.
@@ -73,10 +69,6 @@ impl GiveUpOn {
                 drop((&mut interrupt.reported).await);
             }
             Self::Nothing => std::future::pending().await,
-            Self::DeathInClose(thread, handle) => {
-                Box::pin(Self::Death(*thread).signalled()).await;
-                handle.leave_buffered_writes(EXIT_STALL_MAX).await;
-            }
             Self::Death(thread) => loop {
                 tokio::time::sleep(SIGNAL_POLL).await;
                 if thread.status().is_ok_and(|status| is_doomed(&status)) {

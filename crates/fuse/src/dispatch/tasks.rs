@@ -90,10 +90,7 @@ impl Dispatcher {
 
     /// Answers a `close`.
     pub(crate) fn answer_flush(&self, asked: Asked, reply: ReplyEmpty, file: FileHandle, owner: LockOwner) {
-        let give_up = match (on_death(&Caller::of(asked.2)), self.volume.files.opens.get(file)) {
-            (GiveUpOn::Death(thread), Ok(open)) => GiveUpOn::DeathInClose(thread, open.handle.clone()),
-            (give_up, _) => give_up,
-        };
+        let give_up = on_death(&Caller::of(asked.2));
         let flush = async move |volume: Arc<Volume>, caller| volume.flush(&caller, file, owner).await;
         self.start_here(asked.2, self.answering(asked, reply, give_up, flush));
     }

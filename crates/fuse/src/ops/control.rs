@@ -105,7 +105,7 @@ impl Volume {
     pub(crate) async fn describe_stripes(&self, client: &Client, file: FileId) -> failure::Result<Vec<u8>> {
         let stripes = match client.get_stripes(file).await.map_err(Failure::of_inode)? {
             client::Stripes::Directory(striping) => Stripes::Directory(striping),
-            client::Stripes::File { layout, groups, buffered, disjoint } => {
+            client::Stripes::File { layout, groups, buffered, takes_claims } => {
                 let members = groups.iter().flat_map(|group| &group.members);
                 let servers: BTreeMap<_, _> =
                     members.map(|member| (member.server, member.address.clone())).collect();
@@ -121,7 +121,7 @@ impl Volume {
                     chunk,
                     large_chunk,
                     buffered,
-                    disjoint,
+                    takes_claims,
                     groups,
                     servers,
                 })

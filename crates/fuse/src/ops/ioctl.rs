@@ -143,21 +143,13 @@ impl Volume {
                 self.files.inodes.if_open(file.node(), |open| open.rises = Default::default());
                 Told::Noted
             }
-            Question::Widen(_)
-            | Question::Disjoint
-            | Question::Claim(_)
-            | Question::Failed { .. }
-            | Question::Exposed(_)
+            Question::Widen(_) | Question::Claim(_) | Question::Failed { .. } | Question::Exposed(_)
                 if !file.allows(Right::Write) =>
             {
                 return Err(Errno::EBADF.into());
             }
             Question::Widen(end) => {
                 unless_guest_may_end(caller, file.handle.widen(end)).await?;
-                Told::Noted
-            }
-            Question::Disjoint => {
-                file.handle.declare_disjoint().await?;
                 Told::Noted
             }
             Question::Hello | Question::SyncAll => Told::Noted,

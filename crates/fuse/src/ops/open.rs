@@ -24,7 +24,7 @@ use crate::volume::Volume;
 
 /// An exiting process stops waiting for a buffer that has stored nothing for this long. It counts from before the wait, so
 /// a process with many files does not wait this long for each.
-pub(crate) const EXIT_STALL_MAX: Duration = Duration::from_secs(5);
+const EXIT_STALL_MAX: Duration = Duration::from_secs(5);
 
 /// An open file of which the kernel has not been told. It is released if its caller is killed first.
 struct Unanswered<'a> {
@@ -244,10 +244,6 @@ async fn until_exit_is_stuck(caller: &Caller, handle: &Handle) {
     while handle.stalled_for() < EXIT_STALL_MAX || is_exiting().await != Some(true) {
         tokio::time::sleep(EXIT_STALL_MAX / 20).await;
     }
-    // A program that has ended by itself will not be run again, so none of its writes may be given up.
-    let was_killed =
-        blocking_pool::run(caller.uid, JOB_TIMEOUT, move || thread.was_killed()).await == Some(true);
-    handle.leave_buffered_writes(if was_killed { EXIT_STALL_MAX } else { Duration::MAX }).await;
     tracing::warn!(file = %handle.id(), "a process exits before its buffered writes are on disk");
 }
 

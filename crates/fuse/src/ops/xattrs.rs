@@ -34,7 +34,14 @@ impl Volume {
             return self.describe_stripes(&self.reader_for(caller), file_of(node)).await;
         }
         if name == striping::MAY_BUFFER.as_bytes() {
-            return Ok(vec![self.connection.may_buffer.load(std::sync::atomic::Ordering::Relaxed).into()]);
+            let options = self.client.servers().options();
+            let writes = match self.connection.may_buffer.load(std::sync::atomic::Ordering::Relaxed) {
+                false => striping::MountWrites::UnreachedBySync,
+                true if options.buffered => striping::MountWrites::Buffered,
+                true if options.write_behind.is_some() => striping::MountWrites::Behind,
+                true => striping::MountWrites::Synchronous,
+            };
+            return Ok(protocol::wire::encode(&writes).into());
         }
         if let Some(job) = name.strip_prefix(crate::recoding::PROGRESS.as_bytes()) {
             return self.recodings.report(caller.uid, job).await;

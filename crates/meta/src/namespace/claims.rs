@@ -23,6 +23,12 @@ pub fn note_use(tables: &mut Tables) {
     tables.put(IS_IN_USE, &(), &());
 }
 
+/// Whether a file with these settings is buffered under permits. One that is [disjoint](protocol::namespace::Striping::disjoint) is
+/// written behind instead. That goes by a row which no earlier format has, so that their logs are applied as they were.
+pub fn is_buffered(tables: &Tables, buffered: bool, disjoint: bool) -> Result<bool, Error> {
+    Ok(buffered && !(disjoint && is_in_use(tables)?))
+}
+
 pub fn are_taken(tables: &Tables, file: FileId) -> Result<bool, Error> {
     Ok(is_in_use(tables)? && !is_synchronous(tables, file)?)
 }

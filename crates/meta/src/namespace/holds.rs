@@ -135,7 +135,7 @@ pub fn open(edit: &mut Edit, call: Open) -> Result<Opened, Stop> {
     if intent.is_writer {
         programs::check_change(edit.tables, id)?;
     }
-    let usage = permits::usage_of(intent, &node);
+    let usage = permits::usage_of(edit.tables, intent, &node)?;
     let inode = if truncate {
         let (changes, written) = (Changes { size: Some(0), ..Changes::default() }, Timestamp::default());
         attributes::set(

@@ -67,7 +67,7 @@ pub fn create(edit: &mut Edit, call: Create) -> Result<Opened, Stop> {
                 make(edit, Make { place, permissions, blueprint: Blueprint::File(options.striping) })?;
             let id = inode.attributes.id;
             let node = Node::load(edit.tables, id)?;
-            let usage = permits::usage_of(intent, &node);
+            let usage = permits::usage_of(edit.tables, intent, &node)?;
             holds::take(edit.tables, hold, id, usage.write_only)?;
             let token = writers::open(edit.tables, &node, hold, intent)?;
             let grant = permits::grant(edit, id, hold, usage.wanted)?;

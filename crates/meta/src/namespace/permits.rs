@@ -24,9 +24,10 @@ pub struct Issued {
 }
 
 /// What counts of an open's intent. A client that buffers nothing keeps every promise, so its holds end all permits.
-pub fn usage_of(intent: Intent, file: &Node) -> Usage {
-    let Detail::File { buffered, disjoint, .. } = file.detail else { return Usage::default() };
-    intent.usage(buffered, disjoint).unwrap_or_default()
+pub fn usage_of(tables: &Tables, intent: Intent, file: &Node) -> Result<Usage, Error> {
+    let Detail::File { buffered, disjoint, .. } = file.detail else { return Ok(Usage::default()) };
+    let buffered = super::claims::is_buffered(tables, buffered, disjoint)?;
+    Ok(intent.usage(buffered, buffered && disjoint).unwrap_or_default())
 }
 
 /// Answers a hold that has just been taken or redeclared.
@@ -71,7 +72,7 @@ pub fn available(tables: &Tables, file: FileId, lease: LeaseId) -> Result<Option
         None if !holds::is_held_by_another(tables, file, lease)? => return Ok(Some(Permit::Exclusive)),
         Some(false) | None => {}
     }
-    let has_reader = holds::has_reader(tables, file)? && !sabotaged(Sabotage::BufferBesideReader);
+    let has_reader = holds::has_reader(tables, file)?;
     Ok((!has_reader && !is_in_conflict(tables, file)?).then_some(Permit::WriteOnly))
 }
 
@@ -107,7 +108,7 @@ pub fn is_in_conflict(tables: &Tables, file: FileId) -> Result<bool, Error> {
             Issued { permit: Permit::WriteOnly, .. } => {}
         }
     }
-    Ok(holds::has_reader(tables, file)? && !sabotaged(Sabotage::BufferBesideReader))
+    holds::has_reader(tables, file)
 }
 
 /// Whether the file's first permit is exclusive, so that every other client's hold is newer.

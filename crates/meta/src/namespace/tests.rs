@@ -532,8 +532,7 @@ async fn a_restored_leader_repeats_no_file_id_even_if_it_draws_the_same_number()
 #[tokio::test]
 async fn buffering_is_inherited_only_from_a_directory_of_the_same_owner_or_of_root() {
     let mut tree = Tree::new().await;
-    let striping =
-        Striping { unit: Some(8192), buffered: Some(true), disjoint: Some(true), ..Striping::default() };
+    let striping = Striping { unit: Some(8192), buffered: Some(true), ..Striping::default() };
     for (chooser, maker, is_inherited) in [(10, 10, true), (0, 11, true), (10, 11, false), (10, 0, false)] {
         tree.caller = Credentials::ROOT;
         let directory = tree.directory(ROOT, &format!("{chooser}-{maker}"));
@@ -548,11 +547,7 @@ async fn buffering_is_inherited_only_from_a_directory_of_the_same_owner_or_of_ro
             let file = tree.file(parent, "file");
             let inode = find::describe(&tree.engine.lock(), file, true).unwrap();
             let Body::File(contents) = inode.body else { panic!("not a file") };
-            assert_eq!(
-                (contents.buffered, contents.disjoint),
-                (is_inherited, is_inherited),
-                "{chooser}, {maker}"
-            );
+            assert_eq!(contents.buffered, is_inherited, "{chooser}, {maker}");
             assert_eq!(contents.layout.unit, 8192);
         }
     }

@@ -1,8 +1,9 @@
 //! What a client still holds for a process that has gone must not land over the writes of its successor.
 
-use client::namespace::{Access, OpenOptions, ROOT, Striping};
-use client::{Buffering, Client, Handle};
+use client::namespace::{Access, OpenOptions};
+use client::{Client, Handle, Liveness};
 use futures::future::{join, join_all};
+use host::Task;
 use simhost::Latency;
 use tokio::time::{sleep, timeout};
 
@@ -28,56 +29,52 @@ fn set_paths(site: &Site, open: bool) {
     }
 }
 
-/// A process leaves `DEAD` in a stalled buffer, while another node has the file open. Its clock is ahead. Returns both
-/// clients and their handles.
-async fn leave_a_buffer(site: &mut Site) -> ([Client; 2], Handle, Handle) {
+/// A client begins to write `DEAD` on condition that it overwrites nothing, and is stalled. Its clock is ahead. Returns both
+/// clients, that write, and the other's handle.
+async fn leave_a_write(site: &mut Site) -> ([Client; 2], Task<client::Result<()>>, Handle) {
     let clients = two_clients(site).await;
-    let striping = Striping { buffered: Some(true), disjoint: Some(true), ..Striping::default() };
-    clients[0].set_default_striping(ROOT, striping).await.unwrap();
     let (dead, next) = (open(&clients[0], Access::WRITE).await, open(&clients[1], Access::WRITE).await);
-    while dead.buffering() != Buffering::WriteOnly {
-        sleep(seconds(1)).await;
-    }
     site.world.node("dead").set_clock_error(3_600_000);
     set_paths(site, false);
-    dead.write(0, b"DEAD").await.unwrap();
-    dead.leave_buffered_writes(seconds(5)).await;
-    (clients, dead, next)
+    let write =
+        clients[0].host().spawn(Liveness::if_vacant().scope(async move { dead.write(0, b"DEAD").await }));
+    sleep(seconds(5)).await;
+    (clients, write, next)
 }
 
 /// The other node then writes at `offset`.
-async fn leave_a_buffer_and_write_at(site: &mut Site, offset: u64) -> (client::Result<()>, Vec<u8>) {
-    let (clients, dead, next) = leave_a_buffer(site).await;
+async fn leave_a_write_and_write_at(site: &mut Site, offset: u64) -> (client::Result<()>, Vec<u8>) {
+    let (clients, dead, next) = leave_a_write(site).await;
     next.write(offset, b"next").await.unwrap();
     next.sync().await.unwrap();
     set_paths(site, true);
-    let stored = dead.sync().await;
+    let stored = dead.await;
     (stored, open(&clients[1], Access::READ).await.read(0, 100).await.unwrap().into())
 }
 
 #[test]
-fn a_buffer_that_its_process_left_behind_is_lost_rather_than_land_over_the_next_job() {
+fn a_write_if_vacant_fails_rather_than_land_over_the_next_job() {
     scenario(async |site| {
-        let (stored, bytes) = leave_a_buffer_and_write_at(site, 0).await;
+        let (stored, bytes) = leave_a_write_and_write_at(site, 0).await;
         assert_eq!(bytes, b"next");
         assert!(stored.is_err(), "the loss is reported");
     });
 }
 
 #[test]
-fn a_buffer_that_its_process_left_behind_is_stored_if_it_overwrites_nothing() {
+fn a_write_if_vacant_is_stored_if_it_overwrites_nothing() {
     scenario(async |site| {
-        let (stored, bytes) = leave_a_buffer_and_write_at(site, 4).await;
+        let (stored, bytes) = leave_a_write_and_write_at(site, 4).await;
         assert_eq!(bytes, b"DEADnext");
         stored.unwrap();
     });
 }
 
-/// The next job's record is not there yet when the buffer's intent arrives, but its intent is.
+/// The next job's record is not there yet when the stalled write's intent arrives, but its intent is.
 #[test]
-fn a_buffer_that_its_process_left_behind_yields_to_a_write_that_is_between_its_rounds() {
+fn a_write_if_vacant_yields_to_a_write_that_is_between_its_rounds() {
     scenario(async |site| {
-        let (clients, dead, next) = leave_a_buffer(site).await;
+        let (clients, dead, next) = leave_a_write(site).await;
         let (machine, servers) = (site.world.node("next"), SERVERS.map(|name| site.world.node(name)));
         servers.iter().for_each(|server| site.world.cut(server, &machine));
         let write = async {
@@ -87,7 +84,7 @@ fn a_buffer_that_its_process_left_behind_yields_to_a_write_that_is_between_its_r
         let let_go = async {
             sleep(seconds(1)).await;
             set_paths(site, true);
-            assert!(dead.sync().await.is_err(), "the loss is reported");
+            assert!(dead.await.is_err(), "the loss is reported");
             servers.iter().for_each(|server| site.world.mend(server, &machine));
         };
         join(write, let_go).await;
@@ -97,16 +94,16 @@ fn a_buffer_that_its_process_left_behind_yields_to_a_write_that_is_between_its_r
 
 /// Its first round arrives, and the answers are lost. So it meets its own intent.
 #[test]
-fn a_buffer_that_its_process_left_behind_is_stored_though_its_first_round_is_sent_again() {
+fn a_write_if_vacant_is_stored_though_its_first_round_is_sent_again() {
     scenario(async |site| {
-        let (clients, dead, _next) = leave_a_buffer(site).await;
+        let (clients, dead, _next) = leave_a_write(site).await;
         let (machine, servers) = (site.world.node("dead"), SERVERS.map(|name| site.world.node(name)));
         servers.iter().for_each(|server| site.world.cut(server, &machine));
         set_paths(site, true);
         sleep(seconds(1)).await;
         machine.reset_connections(1.0);
         servers.iter().for_each(|server| site.world.mend(server, &machine));
-        dead.sync().await.unwrap();
+        dead.await.unwrap();
         assert_eq!(open(&clients[1], Access::READ).await.read(0, 100).await.unwrap(), "DEAD");
     });
 }

@@ -209,27 +209,24 @@ fn only_one_sync_of_a_rewritten_file_waits_for_a_silent_service_which_hears_of_i
 
 #[test]
 fn a_restarted_job_that_opens_before_the_lapse_may_publish_what_it_writes_from_any_node() {
-    for disjoint in [false, true] {
-        scenario(async |site| {
-            await_leader(&site.cluster(5).await, "m0").await;
-            let options = Options { buffered: true, disjoint, ..Options::default() };
-            let (old, new) =
-                (site.client_with("a", options.clone()).await, site.client_with("b", options).await);
-            let script = site.client("c").await;
-            let creating = OpenOptions { access: Access::WRITE, ..OpenOptions::default() };
-            let file = old.create_path("new", creating).await.unwrap();
-            let restart = async {
-                write(&file).await;
-                sleep(seconds(6)).await;
-                let again = new.open_for(file.id(), Access::WRITE).await.unwrap();
-                sleep(LEASE_TIME).await;
-                write(&again).await;
-                sleep(seconds(1)).await;
-                assert_eq!(can_sync_and_publish(&script).await, [true; 2]);
-            };
-            cut_off(site, ALL, restart, async {}).await;
-        });
-    }
+    scenario(async |site| {
+        await_leader(&site.cluster(5).await, "m0").await;
+        let options = Options { buffered: true, ..Options::default() };
+        let (old, new) = (site.client_with("a", options.clone()).await, site.client_with("b", options).await);
+        let script = site.client("c").await;
+        let creating = OpenOptions { access: Access::WRITE, ..OpenOptions::default() };
+        let file = old.create_path("new", creating).await.unwrap();
+        let restart = async {
+            write(&file).await;
+            sleep(seconds(6)).await;
+            let again = new.open_for(file.id(), Access::WRITE).await.unwrap();
+            sleep(LEASE_TIME).await;
+            write(&again).await;
+            sleep(seconds(1)).await;
+            assert_eq!(can_sync_and_publish(&script).await, [true; 2]);
+        };
+        cut_off(site, ALL, restart, async {}).await;
+    });
 }
 
 #[test]

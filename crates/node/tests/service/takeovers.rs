@@ -583,10 +583,10 @@ async fn remount(site: &Site, earlier: &Client) -> Client {
 
 #[test]
 fn an_earlier_runs_buffered_write_does_not_land_over_a_later_runs() {
-    for (disjoint, on_same_node) in [(false, false), (true, false), (false, true)] {
+    for on_same_node in [false, true] {
         scenario(async |site| {
             let (old, _) = begin(site, Some(0)).await;
-            let options = client::Options { buffered: true, disjoint, ..Default::default() };
+            let options = client::Options { buffered: true, ..Default::default() };
             let old = Job { client: site.client_with("a", options.clone()).await, ..old };
             let other = if on_same_node { old.client.clone() } else { site.client_with("b", options).await };
             let stale = old.open("ckpt").await.unwrap();
@@ -627,10 +627,10 @@ fn a_successor_is_not_forgotten_however_many_sessions_take_the_file_before_the_o
 /// CT11 and RN1.
 #[test]
 fn an_earlier_runs_buffered_write_fails_only_its_own_descriptors() {
-    for (disjoint, neighbours_id) in [(true, Some(8)), (true, None), (false, Some(8)), (false, None)] {
+    for neighbours_id in [Some(8), None] {
         scenario(async |site| {
             let (old, _) = begin(site, Some(0)).await;
-            let options = client::Options { buffered: true, disjoint, ..Default::default() };
+            let options = client::Options { buffered: true, ..Default::default() };
             let old = Job { client: site.client_with("a", options.clone()).await, ..old };
             let run = old.run.zip(neighbours_id).map(|(run, id)| JobRun { id, ..run });
             let neighbour = Job { run, ..Job::start(site, &old.client, None) };
@@ -642,16 +642,11 @@ fn an_earlier_runs_buffered_write_fails_only_its_own_descriptors() {
             let new = Job::start(site, &site.client_with("b", options).await, Some(1));
             open(&new).await.write_through(0, b"newer").await.unwrap();
             sleep(seconds(10)).await;
-            let accepted = stale.write(0, b"stale").await;
-            assert!(disjoint || accepted.is_err(), "a read could see a write that is never stored");
+            assert!(stale.write(0, b"stale").await.is_err(), "a read could see a write that is never stored");
             live.write(5, b"live").await.unwrap();
             live.sync().await.unwrap();
-            assert!(accepted.is_err() || stale.sync().await.is_err() && stale.drain().await.is_err());
-            let publish = neighbour.act("rename ckpt tmp").await;
-            assert_eq!(publish.is_err(), accepted.is_ok(), "a file that lacks a write stays where it is");
-            if publish.is_ok() {
-                new.act("rename tmp ckpt").await.unwrap();
-            }
+            neighbour.act("rename ckpt tmp").await.unwrap();
+            new.act("rename tmp ckpt").await.unwrap();
             assert_eq!(new.open("ckpt").await.unwrap().read(0, 9).await.unwrap(), "newerlive");
         });
     }

@@ -183,7 +183,7 @@ pub struct Striping {
     pub code: Option<layout::Code>,
     /// Whether every mount buffers writes to the file. `Some(false)` also keeps mounts from writing it behind.
     pub buffered: Option<bool>,
-    /// Whether the user promises that no node reads or overwrites another's bytes before a sync, so that several may buffer.
+    /// Only directories of disk format 12 or earlier have it on. It then cancels `buffered`, so that their files are written behind.
     pub disjoint: Option<bool>,
 }
 
@@ -233,8 +233,6 @@ pub struct Contents {
     pub mtime_order: Timestamp,
     /// Whether every mount buffers writes to it.
     pub buffered: bool,
-    /// See [`Striping::disjoint`].
-    pub disjoint: bool,
     /// Whether it may be written behind, and so have [claims](crate::claim). It may not if no client of the cluster has ever
     /// written behind, or if it was made with [`Striping::buffered`] turned off.
     pub takes_claims: bool,

@@ -1,8 +1,10 @@
 //! Permits, which say when a client may buffer its writes to a file.
 //!
-//! A client may buffer only while no other client has the file open, or while every hold on it is *write-only*. That
-//! takes the user's promise that the nodes' bytes are disjoint. `O_WRONLY` alone is no such promise: a buffered write gets
-//! its version when it is sent, so it would replace what another node had written and synced in the meantime.
+//! A client may buffer only while no other client has the file open, because a buffered write gets its version when it is sent.
+//! It would replace what another node had written and synced in the meantime.
+//!
+//! Up to disk format 12, a user could promise that the nodes' bytes were *disjoint*. Their holds were then *write-only*, and all
+//! could buffer. [Claims](crate::claim) have replaced that. The types keep it only so that stored logs and tables mean what they did.
 //!
 //! A permit belongs to a [`Hold`]. It is committed like the hold, so it survives a change of leader, and ends with it.
 //!
@@ -17,7 +19,7 @@ use crate::FileId;
 /// Why a client may buffer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Permit {
-    /// Other clients may have the file open, but all have promised to keep to their own bytes.
+    /// No client buffers under this any more.
     WriteOnly,
     /// No other client has the file open.
     Exclusive,
@@ -30,7 +32,7 @@ pub struct PermitId(pub u64);
 /// How a client uses a file. The default asks for no permit, and ends every other client's.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Usage {
-    /// Whether the client neither reads nor overwrites the bytes that other clients have buffered.
+    /// No client sets this any more.
     pub write_only: bool,
     /// The name for the permit, if the client wants one.
     pub wanted: Option<PermitId>,
@@ -43,7 +45,7 @@ pub struct Intent {
     pub wanted: Option<PermitId>,
     /// Whether the client buffers all files.
     pub buffered_mount: bool,
-    /// Whether the client promises of all files what [`super::Striping::disjoint`] does of one.
+    /// No client sets this any more.
     pub disjoint_mount: bool,
     /// Whether the hold is to be a writer: see [`super::BeginWriting`].
     #[serde(default)]

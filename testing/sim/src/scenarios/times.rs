@@ -232,24 +232,21 @@ mod tests {
     }
 
     #[test]
-    fn a_killed_callers_buffered_write_gets_the_present_time_from_a_node_with_a_wrong_clock() {
+    fn a_write_that_may_overwrite_nothing_gets_the_present_time_from_a_node_with_a_wrong_clock() {
         passes(plan, async |cluster, workload| {
             let observer = workload.worker(cluster).await.client;
             sleep(SECOND * 30).await;
             let (machine, truth) = (cluster.world.node("writer"), cluster.world.node("truth").boot());
             let connect = async |host: Host| {
-                let options =
-                    client::Options { buffered: true, disjoint: true, ..client::Options::default() };
+                let options = client::Options::default();
                 Client::connect(&host, &cluster.contacts(), cluster.key.clone(), options).await.unwrap()
             };
             let (writer, other) = (connect(machine.boot()).await, connect(truth.clone()).await);
             let file = writer.create_path("timed", OpenOptions::default()).await.unwrap();
             let _shared = other.open(file.id()).await.unwrap();
             sleep(SECOND * 5).await;
-            assert_eq!(file.buffering(), client::Buffering::WriteOnly);
             machine.set_clock_error(HOUR_MILLIS);
-            file.write(0, b"x").await.unwrap();
-            file.leave_buffered_writes(Duration::ZERO).await;
+            client::Liveness::if_vacant().scope(file.write(0, b"x")).await.unwrap();
             sleep(SECOND).await;
             let file = observer.open(file.id()).await.unwrap();
             assert_eq!(file.read(0, 2).await.unwrap(), b"x"[..]);

@@ -1,4 +1,4 @@
-//! What workers do differently when files are buffered: they often open them only to write, mostly declared disjoint,
+//! What workers do differently when files are buffered: they often open them only to write,
 //! they sync, and they close them soon, so that permits are granted and recalled all the time.
 
 use std::time::Duration;
@@ -44,9 +44,6 @@ impl Worker {
                     .weighted(&[(2, Access::WRITE), (u32::from(deed == Deed::Reopen), Access::READ_WRITE)]);
                 self.close();
                 let opened = self.perform(Deed::Reopen, dice).await;
-                if self.access == Access::WRITE && dice.chance(0.8) {
-                    self.declare_disjoint().await;
-                }
                 return if deed == Deed::Reopen { opened } else { self.perform(deed, dice).await };
             }
             Deed::Read | Deed::ReadAll if self.access == Access::WRITE && dice.chance(0.8) => {
@@ -64,11 +61,6 @@ impl Worker {
             }
         }
         Some(())
-    }
-
-    async fn declare_disjoint(&mut self) -> Option<()> {
-        self.is_disjoint = true;
-        self.judged("a promise to be disjoint", self.open.as_ref()?.declare_disjoint()).await
     }
 
     /// Unbuffered files need no sync.
@@ -101,7 +93,6 @@ impl Worker {
 
     /// Who this worker is. Whether its node may lose its buffer is known only with hindsight.
     pub(super) fn caller(&self) -> Caller {
-        let view = if self.is_disjoint { View::WriteOnly } else { View::Reading };
-        Caller { node: self.number, descriptor: self.descriptor, view, may_lose_buffer: false }
+        Caller { node: self.number, descriptor: self.descriptor, view: View::Reading, may_lose_buffer: false }
     }
 }

@@ -30,35 +30,14 @@ fn await_earlier_requests(file: &File) {
     assert_eq!(fgetxattr(file, "security.none", &mut [0; 0]), Err(Errno::OPNOTSUPP));
 }
 
-/// A permit may be offered some time after the open. Only a buffered write returns while the servers are frozen.
-fn await_buffering(cluster: &Cluster, file: &File) {
-    let is_buffered = || {
-        freeze(cluster);
-        thread::scope(|scope| {
-            let (done, has_returned) = mpsc::channel();
-            scope.spawn(move || file.write_all_at(b"first", 0).map(|()| done.send(())).unwrap());
-            let has_returned = has_returned.recv_timeout(Duration::from_secs(1)).is_ok();
-            thaw(cluster);
-            has_returned
-        })
-    };
-    wait_until("a permit to buffer", || Ok(is_buffered())).unwrap();
-    file.sync_all().unwrap();
-}
-
-/// The first mount loses its connection with an overwrite in hand, which it has buffered or else is still working on.
-/// It goes on only once the second mount has written the same bytes.
-fn assert_later_write_outlasts_an_abort(flag: &str, is_buffered: bool) {
-    let (how, last_call) =
-        if is_buffered { (0, libc::SYS_fsync) } else { (libc::O_SYNC, libc::SYS_pwrite64) };
-    let cluster = launch(&[flag]);
+/// The first mount loses its connection with an overwrite in hand. It goes on only once the second mount has written the same bytes.
+#[test]
+fn as_root_a_write_that_failed_with_its_connection_does_not_land_over_a_later_one() {
+    let cluster = launch(&["--buffered"]);
     let paths = on_both(&cluster, "file");
     fs::write(&paths[1], "first").unwrap();
     let there = File::options().write(true).open(&paths[1]).unwrap();
-    let here = &File::options().write(true).custom_flags(how).open(&paths[0]).unwrap();
-    if is_buffered {
-        await_buffering(&cluster, here);
-    }
+    let here = &File::options().write(true).custom_flags(libc::O_SYNC).open(&paths[0]).unwrap();
     let other = open(&on_both(&cluster, "other")[0]);
     other.write_all_at(b"x", 0).unwrap();
     freeze(&cluster);
@@ -72,7 +51,7 @@ fn assert_later_write_outlasts_an_abort(flag: &str, is_buffered: bool) {
             started.send(this_thread()).unwrap();
             here.write_all_at(b"stale", 0).and_then(|()| here.sync_all())
         });
-        wait_until_in(last_call, writer.recv().unwrap());
+        wait_until_in(libc::SYS_pwrite64, writer.recv().unwrap());
         await_earlier_requests(&other);
         cluster.pause(Node::Mount(0)).unwrap();
         abort(&cluster);
@@ -84,16 +63,6 @@ fn assert_later_write_outlasts_an_abort(flag: &str, is_buffered: bool) {
     cluster.resume(Node::Mount(0));
     wait_until("the mount to end", || Ok(cluster.pid(Node::Mount(0)).is_none())).unwrap();
     assert_eq!(fs::read_to_string(&paths[1]).unwrap(), "fresh");
-}
-
-#[test]
-fn as_root_a_write_that_failed_with_its_connection_does_not_land_over_a_later_one() {
-    assert_later_write_outlasts_an_abort("--buffered", false);
-}
-
-#[test]
-fn as_root_a_disjoint_buffer_that_has_lost_its_connection_does_not_land_over_a_later_write() {
-    assert_later_write_outlasts_an_abort("--disjoint", true);
 }
 
 /// The mount reads the rest of a large append from its caller's memory, and so becomes its own caller. Returns

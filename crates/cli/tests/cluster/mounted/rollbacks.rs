@@ -149,9 +149,9 @@ fn as_root_an_unseen_caller_can_truncate_to_the_size_that_the_kernel_keeps() {
 
 #[test]
 fn as_root_an_unseen_callers_truncate_cuts_what_another_mount_has_buffered() {
-    let cluster = launch(&["--disjoint"]);
+    let cluster = launch(&["--buffered"]);
     let mount =
-        OddMount::start(&cluster, r#"exec unshare --pid --fork --kill-child "$2" mount --disjoint "$1""#);
+        OddMount::start(&cluster, r#"exec unshare --pid --fork --kill-child "$2" mount --buffered "$1""#);
     let [_, there] = on_both(&cluster, "file");
     let (file, mut other) = (open(&mount.join("file")), open(&there));
     other.write_all(SLAB).unwrap();

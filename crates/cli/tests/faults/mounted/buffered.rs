@@ -130,45 +130,6 @@ fn a_node_that_is_cut_off_past_its_lease_reports_its_lost_writes_and_overwrites_
     Ok(())
 }
 
-/// Both jobs have the file open all along, so no open waits for the dead one's buffer.
-#[test]
-fn the_disjoint_buffer_of_a_dead_process_does_not_land_over_the_next_job_as_root() -> Result<()> {
-    let trial = Trial::idle(binary(), buffered(&[PATIENT], &["--disjoint"]), LINKS)?;
-    voters_and_others(&trial)?;
-    for end in ["kill", "kill-in-close", "exit"] {
-        let paths = [0, 1].map(|mount| trial.dir(mount).join(end));
-        let (mut dead, mut next) = (Writer::open(&paths[0])?, Writer::open(&paths[1])?);
-        // A write was buffered if another node's `stat` misses it.
-        let mut size = 0;
-        wait_until("a buffered write", || {
-            assert_eq!(dead.write(1, b'o'), 0);
-            size += 1;
-            Ok(fs::metadata(&paths[1]).is_ok_and(|seen| seen.len() < size))
-        })?;
-        assert_eq!([dead.call("sync"), dead.call("rewind")], [0, 0]);
-        (0..trial.cluster.plan().servers)
-            .try_for_each(|server| trial.wiring().hold_up(Node::Mount(0), Node::Store(server)))?;
-        assert_eq!(dead.write(size, b'd'), 0);
-        if end == "exit" {
-            writeln!(dead.0.stdin.as_mut().expect("it is piped"), "exit")?;
-            dead.0.wait()?;
-        } else if end == "kill-in-close" {
-            writeln!(dead.0.stdin.as_mut().expect("it is piped"), "close")?;
-            let (proc, close) = (format!("/proc/{}/syscall", dead.0.id()), format!("{} ", libc::SYS_close));
-            wait_until("the close", || {
-                Ok(fs::read_to_string(&proc).is_ok_and(|call| call.starts_with(&close)))
-            })?;
-        }
-        drop(dead);
-
-        assert_eq!([next.write(size, b'n'), next.call("close")], [0, 0]);
-        trial.wiring().mend()?;
-        // This open waits for what is left of the buffer.
-        assert_eq!(fs::read(&paths[1])?, vec![b'n'; size as usize], "after its {end}");
-    }
-    Ok(())
-}
-
 #[test]
 fn an_open_waits_for_the_buffer_of_another_node_after_the_loss_of_the_leader() -> Result<()> {
     let trial = Trial::idle(binary(), buffered(&[PATIENT], &[]), PLAIN)?;

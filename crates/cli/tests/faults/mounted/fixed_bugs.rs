@@ -93,11 +93,6 @@ fn as_root_a_rename_over_a_file_waits_for_a_dead_nodes_buffer() {
 }
 
 #[test]
-fn as_root_a_sync_beside_a_writer_reports_another_nodes_lost_buffer() {
-    play_up_to(1, "CT10");
-}
-
-#[test]
 fn as_root_an_earlier_runs_write_costs_another_job_nothing() {
     play_up_to(1, "CT11");
 }
@@ -470,11 +465,6 @@ fn as_root_sqlite_goes_on_long_after_a_failed_write_back() {
 #[test]
 fn as_root_a_record_that_is_stored_again_after_an_outage_is_written_whole() {
     play_up_to(1, "FD1");
-}
-
-#[test]
-fn as_root_a_disjoint_writer_that_exits_during_a_stall_loses_nothing() {
-    play_up_to(1, "FB11");
 }
 
 #[test]

@@ -10,7 +10,7 @@
 //! - No attempt to send it begins unless the lease under which it was accepted is known to stand.
 //! - Nothing is read from it either, unless that lease is known to stand.
 //! - A run that makes the file longer is sent only once the older run before it has landed, so that a node which dies
-//!   leaves no hole in a file that it wrote in order. Nodes that share a file write it in no order, and do not wait.
+//!   leaves no hole in a file that it wrote in order.
 //! - All its writes are by one run of a Slurm job, or by no job. So those of a run that is over can be dropped by themselves.
 //! - A call that goes around the buffer (a [`Bypass`]) waits for all earlier writes, and no write to its range is
 //!   accepted until it ends.
@@ -60,9 +60,7 @@ pub enum Buffering {
     /// Every write is on the servers when it returns.
     #[default]
     None,
-    /// Writes may be buffered. Other nodes may be writing too, but all have promised to keep to their own bytes.
-    WriteOnly,
-    /// No other node has the file open. So this one also knows the size, and may buffer appends.
+    /// No other node has the file open. So this one may buffer any write, and knows the size.
     Exclusive,
 }
 
@@ -103,10 +101,6 @@ struct State {
     losses: Losses,
     /// The first so many writes were accepted under a lease that has lapsed.
     lapsed: u64,
-    /// None after the first so many was accepted while other nodes could write the file.
-    shared: u64,
-    /// The first so many may overwrite nothing: see [`Handle::leave_buffered_writes`](super::Handle::leave_buffered_writes).
-    orphaned: u64,
     /// When a record last left the buffer, or the first write came into an empty one.
     last_progress: Option<Instant>,
     size: StoredSize,

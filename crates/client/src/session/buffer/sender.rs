@@ -103,14 +103,7 @@ impl Sender {
         let guard = Begun { session: self.session.clone(), file: self.file.id(), authors, change };
         let file = self.file.guarded(Arc::new(guard)).for_user(user);
         let (session, buffer) = (self.session.clone(), self.buffer.clone());
-        let liveness = {
-            let (buffer, number) = (buffer.clone(), buffer.state.lock().runs.in_flight[&offset].number);
-            let callers = session.callers();
-            Liveness::of_buffered(move || {
-                let state = buffer.state.lock();
-                number >= state.orphaned && (number >= state.shared || callers.is_alive())
-            })
-        };
+        let liveness = Liveness::of_buffered(|| true);
         self.session.host.detach(async move {
             let outcome = match permits {
                 Ok(_permits) => {
@@ -157,9 +150,7 @@ impl State {
                 is_under_pressure(run.charge.user).then_some(Reason::MemoryPressure)?
             };
             let must_wait = self.runs.overlaps_flight(offset..offset + run.bytes.len() as u64)
-                || run.stamp.number >= self.shared
-                    && offset > self.size.at_least
-                    && self.runs.has_older_ending_at(offset, run.stamp.number);
+                || offset > self.size.at_least && self.runs.has_older_ending_at(offset, run.stamp.number);
             (!must_wait).then_some((reason, run.stamp.number, offset))
         });
         due.min().map(|(.., offset)| offset)
@@ -171,7 +162,7 @@ impl State {
         let (first, limit) =
             (&self.runs.waiting[&offset], layout.chunk_at(offset).end.min(offset + JOINED_MAX));
         let (mut end, mut number) = (offset + first.bytes.len() as u64, first.stamp.number);
-        let is_in_order = number >= self.shared && end > self.size.at_least && first.change.is_none();
+        let is_in_order = end > self.size.at_least && first.change.is_none();
         let follow = |(&start, run): (&u64, &Waiting)| {
             let is_next = mem::replace(&mut end, start + run.bytes.len() as u64) == start
                 && mem::replace(&mut number, run.stamp.number) <= run.stamp.number;

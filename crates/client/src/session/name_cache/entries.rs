@@ -305,5 +305,5 @@ impl Entries {
 }
 
 pub(super) fn is_closed_file(inode: &Inode) -> bool {
-    matches!(&inode.body, Body::File(it) if it.closed.is_some() && !it.buffered && !it.disjoint)
+    matches!(&inode.body, Body::File(it) if it.closed.is_some() && !it.buffered)
 }

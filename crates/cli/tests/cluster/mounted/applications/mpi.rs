@@ -103,7 +103,7 @@ fn independent_strided_mpi_io_is_right() {
 
 #[test]
 fn the_fortran_example_reads_back_the_rows_that_it_buffered() {
-    let site = Site::with_mount_flags(&["--disjoint"]);
+    let site = Site::new();
     let program = site.build("mpif90 -O2 -o program $2/examples/rows.f90");
     succeed(site.mpirun(WAYS[0], 4, &program).args(["500", "1021", "rows"]));
     assert_eq!(fs::metadata(site.mount(0).join("rows")).unwrap().len(), 4 * 500 * 1021 * 8);
