@@ -20,7 +20,7 @@ use layout::Layout;
 use protocol::{Ranges, overlap};
 use tokio::time::Instant;
 
-use super::state::{RECORD_BYTES, Writer, record_at};
+use super::rooms::{RECORD_BYTES, Writer, record_at};
 
 /// The most that one stream keeps.
 const KEPT_BYTES_MAX: u64 = 128 << 20;

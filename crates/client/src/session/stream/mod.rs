@@ -16,6 +16,7 @@
 //! | `table.rs` | Finds the stream for a write, and decides when one should begin |
 //! | `memory.rs` | Bounds what all streams hold |
 //! | `backlog.rs` | Bounds how far one stream runs ahead of the servers |
+//! | `rooms.rs` | Decides where each record ends |
 //! | `state.rs` | Accepts a write into the records that are being filled |
 //! | `habits.rs` | Decides whether a descriptor's streams keep their bytes |
 //! | `kept.rs` | Holds those bytes, in any order and with gaps |
@@ -41,6 +42,7 @@ mod losses;
 pub(super) mod memory;
 mod others;
 mod reads;
+mod rooms;
 mod state;
 mod syncs;
 pub(super) mod table;
@@ -53,7 +55,8 @@ use tokio::time::timeout;
 
 use super::Handle;
 use crate::{Buffering, Result};
-use state::{Offer, Phase, State, Stream, Writer};
+use rooms::Writer;
+use state::{Offer, Phase, State, Stream};
 
 /// A larger write goes to the servers, where it is pipelined anyway.
 const WRITE_MAX: usize = 16 << 20;
