@@ -53,4 +53,4 @@ No test counts the messages of a cut.
 
 ## What is left
 
-Before each `ftruncate` the mount still has the kernel take a fresh size, under the inode's lock. That is a `Describe` and a survey for each rank, and is now most of the cost. For a file that other nodes write, the `Describe` adds nothing and could go. [Ranks have since come to share that refresh](leader-throughput.md).
+Before each `ftruncate` the mount still has the kernel take a fresh size, under the inode's lock. That is a `Describe` and a survey for each rank, and is now most of the cost. For a file that other nodes write, the `Describe` adds nothing and could go. [Ranks have since come to share that refresh](leader-throughput.md), [even if they write at once](a-jobs-opens.md).

@@ -16,7 +16,7 @@ The leader spent 700 µs of CPU on each commit, and grew to 860 MiB. None of tha
 | Each command was an entry, which is stored, read back and encoded for every follower. | The profile: about a tenth | Up to 32 commands share one, once 16 entries are uncommitted (`consensus/batching.rs`). |
 | Each of a create's 130 reads descended from the index's root, mostly to find an empty table. | The profile: about a sixth | A search begins at the table's last leaf (`engine/index/fingers.rs`). |
 | Before each `ftruncate`, each rank had the kernel take a fresh size, one after another. | Counting requests | A neighbour's refresh serves, if it began during this rank's call and no program has been answered since. |
-| A node's first lookup measures a file that has writers, behind their writes, with the directory's lock held. | The second run at full size | With `--write-behind`, an open that only overwrites measures nothing (`fuse/ops/unmeasured.rs`). |
+| A node's first lookup measures a file that has writers, behind their writes, with the directory's lock held. | The second run at full size | An open that only overwrites measures nothing (`fuse/ops/unmeasured.rs`). |
 
 A batch is only a list of whole commands. Each keeps its request id, its checks and its answer, so quotas, the trash, ACLs and the rules for late changes see no difference.
 
