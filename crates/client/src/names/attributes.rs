@@ -13,6 +13,7 @@ use protocol::namespace::{
 };
 use protocol::size::Written;
 use protocol::{FencingToken, FileId, Group, Timestamp};
+use tokio::time::Instant;
 
 use super::Client;
 use super::open::Committed;
@@ -59,7 +60,31 @@ impl Client {
     /// An inode's attributes, without asking any storage server. A regular file has a size of zero, and times
     /// that take no account of its writes.
     pub async fn describe(&self, id: FileId) -> Result<Attributes> {
-        Ok(self.ask(Describe(id)).await?.attributes)
+        Ok(self.fetch_inode(id).await?.attributes)
+    }
+
+    /// A file that several nodes write gets no lease, so its inode is kept for [`Self::inode_since`].
+    async fn fetch_inode(&self, id: FileId) -> Result<Inode> {
+        let (asked, inode) = (Instant::now(), self.ask(Describe(id)).await?);
+        if matches!(inode.body, Body::File(Contents { closed: None, only_writer: None, .. })) {
+            let last = &mut *self.0.last_written_inode.lock();
+            if last.as_ref().is_none_or(|last| last.0 < asked) {
+                *last = Some((asked, inode.clone()));
+            }
+        }
+        Ok(inode)
+    }
+
+    /// An inode as it was at some moment after `since`, or else after now.
+    pub(super) async fn inode_since(&self, id: FileId, since: Option<Instant>) -> Result<Inode> {
+        let is_fresh = |(asked, inode): &&(Instant, Inode)| {
+            inode.attributes.id == id && since.is_some_and(|it| it < *asked)
+        };
+        let known = self.0.last_written_inode.lock().as_ref().filter(is_fresh).cloned();
+        match known {
+            Some((_, inode)) => Ok(inode),
+            None => self.ask(Describe(id)).await,
+        }
     }
 
     /// Checks an inode's mode, ACL and immutable flag as they are now. Root needs a request only to write.
@@ -336,11 +361,11 @@ impl Client {
     async fn inspect(&self, id: FileId) -> Result<(Inode, Option<Measure>)> {
         let known = self.session().size_as_only_writer(id);
         if let Some(file) = self.session().written_file(id).filter(|_| known.is_none()) {
-            return futures::try_join!(self.ask(Describe(id)), async {
+            return futures::try_join!(self.fetch_inode(id), async {
                 Box::pin(self.session().measure(&file)).await.map(Some)
             });
         }
-        let inode = self.ask(Describe(id)).await?;
+        let inode = self.fetch_inode(id).await?;
         let measure = self.measure_unless_known(&inode, known).await?;
         Ok((inode, measure))
     }

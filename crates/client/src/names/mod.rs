@@ -23,13 +23,14 @@ use futures::future::BoxFuture;
 use host::{Host, Task};
 use parking_lot::Mutex;
 use protocol::mounts::JobLoad;
-use protocol::namespace::{Answer, Attributes, Credentials, Place, Refusal, Request};
+use protocol::namespace::{Answer, Attributes, Credentials, Inode, Place, Refusal, Request};
 use protocol::position::SignedPosition;
 use protocol::status::{GetSummary, Status};
 use protocol::timelines::Reported;
 use protocol::wire::Call;
 use protocol::{ClientId, FileId};
 use serde::de::DeserializeOwned;
+use tokio::time::Instant;
 use transport::{ClusterKey, Credential};
 
 pub use attributes::Stripes;
@@ -64,6 +65,8 @@ struct Shared {
     emptying_opens: SharedCalls<TruncateKey, Attributes>,
     /// The measures of files that are not open here, by user and file. An open [`File`](crate::File) shares its own.
     measures: SharedCalls<(u32, FileId), Measure>,
+    /// The last inode that was fetched of a file that has writers, and when it was asked for.
+    last_written_inode: Mutex<Option<(Instant, Inode)>>,
 }
 
 impl Client {
@@ -98,6 +101,7 @@ impl Client {
                 opens: SharedCalls::default(),
                 emptying_opens: SharedCalls::default(),
                 measures: SharedCalls::default(),
+                last_written_inode: Mutex::default(),
             }),
             Arc::default(),
             None,

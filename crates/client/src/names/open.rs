@@ -8,7 +8,7 @@ use protocol::namespace::{
     Access, Attributes, Body, Changes, Contents, Create, Credentials, Describe, Grant, Hold, Intent, Open,
     OpenOptions, Opened, Permissions, Place, Refusal, Serial,
 };
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use super::truncate::Truncate;
 use super::{Client, Through};
@@ -41,6 +41,11 @@ impl Client {
 
     /// Opens a regular file. It is up to the caller to use the handle for nothing beyond `access`.
     pub async fn open_for(&self, id: FileId, access: Access) -> Result<Handle> {
+        self.open_since(id, access, None).await
+    }
+
+    /// The same for a call that had begun by `since`. Its rights may then be judged by an inode that was fetched after that.
+    pub async fn open_since(&self, id: FileId, access: Access, since: Option<Instant>) -> Result<Handle> {
         // The ranks of a job open one file at the same moment. The first takes the hold, and the rest then find it open.
         let mut _turn = None;
         if self.session().file(id).is_none() {
@@ -57,7 +62,7 @@ impl Client {
                     Box::pin(self.session().retake_hold(id)).await?;
                 }
                 if !self.credentials().is_root() {
-                    let inode = self.ask(Describe(id)).await?;
+                    let inode = self.inode_since(id, since).await?;
                     self.credentials().may_access(&inode.protection(), access)?;
                     handle.note_inode(&inode);
                 }

@@ -33,6 +33,9 @@ pub(crate) enum Step {
     Probed(INodeNo, Option<Instant>),
     /// The kernel is about to change this node for a program: see [`crate::kernel::size::rollbacks`]. The time is that of `Probed`.
     Announced(INodeNo, Option<Instant>),
+    /// The kernel has been given a file's attributes, for a request that came at this time. It asks for them in every `open`.
+    /// This step replaces a `Checking`, and keeps its file.
+    Described(INodeNo, tokio::time::Instant, Option<FileId>),
     /// Bytes were copied, and the program will probably ask for more.
     Copied,
     /// A guest said what its next seek is to do.
@@ -52,6 +55,7 @@ impl Step {
     pub(crate) fn first_of_two_names(self) -> Option<FileId> {
         match self {
             Self::LookedUp(LookedUp { before: Some((file, _)), .. }) | Self::Checking(file) => Some(file),
+            Self::Described(_, _, file) => file,
             _ => None,
         }
     }

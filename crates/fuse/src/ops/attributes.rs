@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use client::Handle;
-use client::namespace::{Attributes, Changes, SetTime};
+use client::namespace::{Attributes, Changes, Kind, SetTime};
 use fuser::{FileHandle, INodeNo, SetAttr, TimeOrNow};
 use protocol::guest::Right;
 
@@ -17,8 +17,8 @@ use crate::kernel::size::state::Holder;
 use crate::nodes::file_of;
 use crate::volume::Volume;
 
-/// A request that comes later than this after a create may be from another system call.
-const SAME_CALL: Duration = Duration::from_secs(1);
+/// A request that comes later than this after another may be from another system call.
+pub(super) const SAME_CALL: Duration = Duration::from_secs(1);
 
 /// How long a request that needs only the size waits for the metadata service alone.
 const SERVICE_PATIENCE: Duration = Duration::from_millis(500);
@@ -32,6 +32,7 @@ impl Volume {
         handle: Option<FileHandle>,
     ) -> Result<Attributes> {
         let (came, _step) = (Instant::now(), self.note_opening(caller, node));
+        let began = tokio::time::Instant::now();
         self.moves.follow_sighting(caller, file_of(node)).await;
         self.publications.wait_before_locks(caller, file_of(node)).await;
         self.outlast_writes_before_rename(caller).await?;
@@ -68,6 +69,10 @@ impl Volume {
         } else {
             self.files.outlast_resize(caller, node, attributes.size).await?;
             self.files.settle_attributes(caller, node, &attributes, came).await.inspect_err(note_retry)?;
+        }
+        if attributes.kind == Kind::File {
+            let first_name = caller.previous.and_then(|(step, _)| step.first_of_two_names());
+            self.trails.leave(caller, Step::Described(node, began, first_name));
         }
         // A newer mode may have been sent meanwhile.
         Ok(is_stand_in

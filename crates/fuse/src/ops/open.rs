@@ -19,6 +19,7 @@ use crate::failure::{Failure, Result};
 use crate::kernel::open_files::{OpenFile, has};
 use crate::kernel::release_barrier::OpenDirectory;
 use crate::nodes::{Found, file_of, node_of};
+use crate::ops::attributes::SAME_CALL;
 use crate::ops::locks::announce_close;
 use crate::volume::Volume;
 
@@ -67,7 +68,8 @@ impl Volume {
                 Box::pin(client.open_truncated_for(file, access(flags))).await
             } else {
                 let appends = has(flags, libc::O_APPEND) && flags.acc_mode() == OpenAccMode::O_WRONLY;
-                client::opening(appends, client.open_for(file, access(flags))).await
+                client::opening(appends, client.open_since(file, access(flags), call_began(caller, node)))
+                    .await
             }
         };
         let run = OptionFuture::from((access(flags) == Access::EXECUTE).then(|| Box::pin(client.run(file))));
@@ -256,6 +258,12 @@ async fn is_core_dump(caller: &Caller, flags: OpenFlags) -> bool {
     blocking_pool::run(caller.uid, blocking_pool::OPTIONAL_JOB_TIMEOUT, move || thread.is_dumping_core())
         .await
         == Some(true)
+}
+
+/// A time by which an `open` had begun. The kernel keeps no file's attributes, so it has just asked for them to check the mode.
+fn call_began(caller: &Caller, node: INodeNo) -> Option<tokio::time::Instant> {
+    let (Step::Described(described, came, _), answered) = caller.previous? else { return None };
+    (described == node && answered.elapsed() < SAME_CALL).then_some(came)
 }
 
 fn is_reader_beside_writer(handle: &Handle, flags: OpenFlags) -> bool {

@@ -88,6 +88,21 @@ async fn as_root_a_rank_that_opens_a_shared_file_after_its_neighbour_needs_no_lo
     }
 }
 
+#[tokio::test]
+async fn as_root_a_late_ranks_open_goes_by_the_inode_that_the_kernels_check_has_fetched() {
+    for flags in [&["--trust-clocks"][..], &[]] {
+        let cluster = launch_for_job(flags);
+        let [here, there] = on_both(&cluster, "job/checkpoint");
+        let _open = [&there, &here].map(|path| as_user_in(USER, &[], || open(path)));
+        let mut least = u64::MAX;
+        for _ in 0..100 {
+            let (counts, _) = requests_in(&cluster, || as_user_in(USER, &[], || open(&here))).await;
+            least = least.min(counts.of(&["Describe"]));
+        }
+        assert_eq!(least, 1);
+    }
+}
+
 fn write_only(path: &Path) -> File {
     File::options().write(true).create(true).truncate(false).open(path).unwrap()
 }
