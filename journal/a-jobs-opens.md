@@ -29,12 +29,30 @@ Counts are for each mount, of 16 ranks of an ordinary user, on 4 or 8 mounts wit
 | Lookups and holds go in batches (`session/batches.rs`) | Lookups; commits, when each rank opens its own file. Simulated, with a slow network | 16; 16 | 3; 3 |
 | Lookups that follow a listing fetch pages | Requests for 300 inodes whose leases were recalled. Simulated | 300 | 3 |
 | One caller of each cohort follows the confirmations (`shared_rounds.rs`) | Wake-ups of the requests that wait | At each change of a round's phase | 1 |
+| An open goes by the inode that the kernel's check has fetched | `Describe`s, for a rank that joins a file's writers | 2 | 1 |
 
 Batches and the wait for neighbours act only after the service has taken 10 ms over a question. A batch can cost its caller a second round trip, which is a loss while the leader is idle.
 
 `find` reads up to 100,000 names before it looks at any. A mount keeps 65,536 leases, so in a larger directory each `stat` asked the leader. A million entries were not timed again.
 
 The cohorts made no difference that we could measure: a create cost the leader 240 to 268 µs before and after, and a lookup 93 to 124. With every process on three cores, callers arrive in step with the rounds, which they do not on a network.
+
+## At full size
+
+1,024 mounts and 128 servers, one run each, at `564ab3e3`. That lacks the last row above. The machines differ from day to day: the plain open, which these changes hardly touch, was a third quicker.
+
+| Half; all ranks have opened, s | Before | After | Bar | Requests; commits, before | After |
+|---|---|---|--:|---|---|
+| One file, `O_CREAT` | 1.3; 3.2 and 2.0; 3.0 | 1.0; 2.2 and 1.5; 2.0 | 1.5 | 9,200; 3,400 | 8,500; 3,000 |
+| `O_TRUNC` | 7.9; 13.8 | 2.2; 5.6 | 2.5 | 38,100; 9,400 | 20,800; 3,900 |
+| An `ftruncate` each | 9.0; 12.4 | 2.7; 4.7 | 2.5 | 41,300; 9,100 | 17,800; 3,600 |
+| For reading | 0.8; 1.6 | 1.4; 2.7 | | 11,300; 1,700 | 17,700; 1,800 |
+| A file each, made | 8.4; 8.8 | 8.8; 9.0 | 3 | 51,300; 33,000 | 51,600; 32,800 |
+| opened again | 4.7; 6.0 | 2.0; 2.4 | 1.5 | 42,100; 21,800 | 19,200; 5,400 |
+| The leader is killed | 8.7; 10.0 | 9.0; 9.5 | 6 | | |
+| A storage server leads | 6.6; 6.8 | 4.8; 5.6 | 3 | | |
+
+No bar is met. The shared open for reading was slower, and sent six more requests for each mount. The read cache had become the default in between, and we did not trace which change did that.
 
 ## Not built, or not kept
 
@@ -50,8 +68,12 @@ The cohorts made no difference that we could measure: a create cost the leader 2
 
 ## The leader's death
 
-It costs no more than an election and a weaker leader. The kill came at 0.5 s and an election takes about 2.3, which leaves 5.9 s of the median node's 8.7. The next job took 6.6 s under that same leader.
-Its voter's one thread was running or waiting to run for 88% of that job, on a machine of two cores that were 85% busy or stolen. So more threads would gain little there, and every other voter was on a machine like it. Only fewer requests help.
+The election took about 2.3 s. The rest has three parts, which one run each cannot separate.
+
+- **The new leader is weaker.** Its voter has one thread, on a machine of two cores that were 85% busy or stolen. More threads would gain little there, and every other voter was on a machine like it.
+- **It commits no open for writing until every mount has claimed its leases,** or for 3.7 s. Over 1% of requests took 2 to 4 s, which fits that, but the wait was not traced. A mount that distrusts its clocks has no term to outlast.
+  The leader could skip those, if each lease's row said so. That would do nothing for physical machines.
+- **The row "a storage server leads" measures more than that.** In the second run, the log shows that the leader sent its tables to a new voter for 5 s, as the dead one's successor. That voter was the busiest server of that job.
 
 ## What is left
 
