@@ -77,8 +77,21 @@ Those can bear no further loss, so they are rescued at once, and the pacer's flo
 | That, and it waits four times as long for its last sources (dropped) | 1.81 | 1.90 | 1.29; 1.16 |
 | The third row, on links with a queue of 1 s in place of 50 ms | 1.64 | | 1.32 |
 
-The two parts of the second row were not measured apart. **The aim of 1.5 is missed.** The sources' links are now the limit. They send 20.8 bytes for each that is rebuilt, of which 17.0 arrive: the rest is dropped where
+The two parts of the second row were not measured apart. That missed the aim of 1.5, with the sources' links as the limit. They send 20.8 bytes for each that is rebuilt, of which 17.0 arrive: the rest is dropped where
 15 sources meet at one decoder, as the last row shows (17.1 and 17.1). The guess had been that hedged fetches were the waste. And the busiest source sends 1.27 times the mean, because it shares more groups with the lost server.
+
+Both causes were then treated. A decoder leaves out the holders whose reads take longest, and lets five sources send at a time. These runs had links of 16 Mbit/s and a build with little optimisation, on three cores.
+
+| | over the limit | bytes sent for each | busiest source, over the mean |
+|---|--:|--:|--:|
+| Before | 1.71 (1.69) | 21.4 (21.4) | 1.26 (1.25) |
+| The quickest holders | 1.63 | 21.2 | 1.19 |
+| Four at a time | (1.70) | (18.0) | (1.27) |
+| The quickest, four at a time | (1.69) | (18.2) | (1.14) |
+| The quickest, seven at a time | 1.55 | 19.2 | 1.14 |
+| **The quickest, five at a time** | 1.49 | 18.3 | 1.20 |
+
+Each figure is one run. In those in brackets another program filled the cores, so only their bytes count. On fast links three waves of requests cost two more round trips for each run, which was not measured.
 
 ### What a healthy checkpoint costs the free seats
 

@@ -16,6 +16,7 @@ use futures::{FutureExt, StreamExt};
 use layout::Blocks;
 use protocol::store::{Fetch, FetchRun, MAX_RUN_BLOCKS, Priority, Rebuild, split_run};
 use protocol::{GroupId, Header, Seat, Seats, overlap};
+use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout};
 
 use crate::Servers;
@@ -25,6 +26,8 @@ use link::peer::Peer;
 
 /// Gathering gives up after this many hedges with nobody left to ask.
 const LAST_WAITS: u32 = 8;
+/// A decoder has only this many sources send at a time. With fifteen, its link's queue overflowed and a fifth of the bytes were sent twice.
+const SOURCES_AT_ONCE: usize = 5;
 
 #[derive(Clone, Copy)]
 pub(crate) struct Gathering<'a> {
@@ -307,7 +310,15 @@ impl Servers {
         let (code, began) = (run[0].header.stripe.code, Instant::now());
         let mut chosen: Seats = at_hand[0].iter().map(|own| own.seat).collect();
         let mut calls = FuturesUnordered::new();
-        for (seat, peer) in self.gathering(roster, &run[0], &[]).sources(run[0].seat) {
+        let turns = Arc::new(Semaphore::new(SOURCES_AT_ONCE));
+        let gathering = self.gathering(roster, &run[0], &[]);
+        let mut sources = gathering.sources(run[0].seat);
+        // A server that shares more groups with the lost one is asked more, so the holders with the longest queues are left out.
+        let holders = Seats::all(code) - run[0].passed_over - Seats::from_iter([run[0].seat]);
+        let fit = holders - roster.outliers(Threshold::TO_AVOID);
+        let members = sources.iter().take_while(|(seat, _)| fit.contains(*seat)).count();
+        sources.make_contiguous()[..members].sort_by_cached_key(|(_, peer)| peer.reading(began).read_time);
+        for (seat, peer) in sources {
             if chosen.len() == code.k() || chosen.contains(seat) || seat == run[0].seat {
                 continue;
             }
@@ -323,11 +334,14 @@ impl Servers {
                 run.iter().map(fetch).enumerate().filter(|(_, it)| it.bytes() > 0).unzip();
             let lengths = Vec::from_iter(fetches.iter().map(Fetch::bytes));
             if !fetches.is_empty() {
-                calls.push(
-                    peer.gauged(FetchRun(fetches), Bytes::new())
-                        .map(move |reply| (seat, places, lengths, reply))
-                        .boxed(),
-                );
+                let (peer, turns) = (peer.clone(), turns.clone());
+                let call = async move {
+                    let _turn = turns.acquire().await.ok()?;
+                    let asked = began.elapsed();
+                    let reply = peer.gauged(FetchRun(fetches), Bytes::new()).await.ok()?;
+                    Some((seat, places, lengths, asked, reply))
+                };
+                calls.push(call.boxed());
             }
         }
         // Others can stand in for the last few.
@@ -339,11 +353,9 @@ impl Servers {
             }
         };
         let mut sending = Vec::new();
-        while let Ok(Some((seat, places, lengths, reply))) =
-            timeout(patience(calls.len()), calls.next()).await
-        {
-            let Ok((fetched, bulk)) = reply else { continue };
-            sending.push(Duration::from_millis(fetched.paced_ms.into())..began.elapsed());
+        while let Ok(Some(answer)) = timeout(patience(calls.len()), calls.next()).await {
+            let Some((seat, places, lengths, asked, (fetched, bulk))) = answer else { continue };
+            sending.push(asked + Duration::from_millis(fetched.paced_ms.into())..began.elapsed());
             for (nth, sealed) in places.into_iter().zip(split_run(lengths.into_iter(), (fetched.sent, bulk)))
             {
                 let (stripe, wanted) = (&run[nth].header.stripe, run[nth].seat);
@@ -356,6 +368,7 @@ impl Servers {
                 }));
             }
         }
+        turns.close();
         self.abandon(calls);
         began.elapsed().saturating_sub(covered_by(sending))
     }
