@@ -2,18 +2,12 @@
 //! entry in the log, so that it can tell later whether the record has lost any.
 
 use cue::Cue;
-use engine::Tables;
 use protocol::placing::Absence;
 use protocol::store::{Cursor, LogEntry};
 use protocol::{Epoch, Group, Header, Seats};
 
 use super::schema::{LOG, Logged, MissingReason, News, VOLUNTEERED, log_key};
-use super::{Result, Shard, ShardId};
-
-/// See [`protocol::cluster::SeatReport::volunteered`].
-pub(crate) fn volunteered(tables: &Tables, shard_id: ShardId) -> Result<u64> {
-    Ok(tables.get(VOLUNTEERED, &shard_id)?.unwrap_or(0))
-}
+use super::{Result, Shard, volunteered};
 
 impl Shard<'_, '_> {
     /// Acts on a peer's word that a record is complete, and that these seats still hold it.

@@ -40,7 +40,6 @@ use protocol::{Epoch, FileId, Header, Seats};
 
 pub(crate) use bars::standing_bars;
 pub(crate) use earlier::{close_earlier, earlier_fragment};
-pub(crate) use excuses::volunteered;
 pub(crate) use facts::lacks_cut;
 pub(crate) use garbage::{LiveFiles, bury, close, free_some, has_garbage, is_buried, tombstones};
 pub(crate) use heal_turns::HealTurns;
@@ -188,6 +187,11 @@ pub(crate) fn head(tables: &Tables, shard_id: ShardId) -> Result<Cursor> {
 
 pub(crate) fn ledger(tables: &Tables, shard_id: ShardId) -> Result<ShardStats> {
     Ok(tables.get(LEDGERS, &shard_id)?.unwrap_or_default())
+}
+
+/// See [`protocol::cluster::SeatReport::volunteered`].
+pub(crate) fn volunteered(tables: &Tables, shard_id: ShardId) -> Result<u64> {
+    Ok(tables.get(schema::VOLUNTEERED, &shard_id)?.unwrap_or(0))
 }
 
 /// How far the disk has got. One that has never changed a shard is at the lowest position.
