@@ -85,10 +85,39 @@ Now another descriptor's stream stores what it has accepted, and keeps its claim
 
 The first rule comes too late after a hedge, because members count holders after 2 s.
 
+## Beside dead servers
+
+At full size, eight servers that were killed as a checkpoint began cost it 1.35 times, and one call took 6.7 s. That run made 4,457 synchronous records, against 706 just before. So streams had ended, and the question was why.
+Here 16 ranks wrote 1 GiB on links of 20 Mbit/s, and the eight were chosen by their cores. Each figure is one run, before the changes below.
+
+| dead in each core | time, of the healthy run before it | synchronous records: healthy; with the dead |
+|---|--:|--:|
+| 3, 2, 1, 1, 1 | 1.16 | 40; 59 |
+| 4, 2, 1, 1 | 1.44 | 33; 352 |
+
+The links that are left allow 1.14. So finding out who is dead costs little, which had been one guess. What costs is a core that cannot take a claim: each stream ends at such a chunk, and backs off.
+
+- **A claim is now wide** whenever a small write would be, and so goes around the core's dead by spare seats. Only sessions with the core give a right to buffer. The model had that rule already (`isClaimWide`).
+- **A claim or a release is no longer abandoned for a wide record.** A narrow write starts over after 100 ms if four of its core are down *or slow*. A claim did too, but has only one attempt, so its stream ended.
+  Three dead and one slow server would explain the full-size run, which did not record its cores. That is by reading, and has no test.
+- **A stream whose records are late admits a call each second,** unless its node has many streams. Its two records usually go to one group, so a call used to wait as long as the slowest records did. That shortens calls, and not the job.
+
+With those, a release build ran the uneven scenes with 16 ranks and 1 GiB, and 12 ranks read. Each figure is one run. The bar is 1.15.
+
+| servers | checkpoint, of the even cluster | its longest call, s | restart, of the even cluster | bytes on the links for each that was read |
+|---|--:|--:|--:|--:|
+| even (1.18 and 1.81 times the limits) | | 1.5 | | 1.07 |
+| spread over a factor of 3 | 1.14 | 2.6 | 1.09 | 1.09 |
+| eight at a tenth | 1.23 | 3.5 | 1.38 | 1.13 |
+| a tenth at a quarter, moving | 1.25 | 2.5 | 1.22 | 1.13 |
+| a quarter at a third | 1.29 | 3.8 | 1.14 | 1.14 |
+
+The last `fsync` takes 3 to 5 s of these jobs' 12 to 16, and the faster links are idle for a third of the time. The calls of over 3 s were not traced.
+
 ## What is left
 
 - **Calls of over 3 s** beside slow servers.
-- **Claims have no spare seats.** With eight servers dead, 201 claims and releases lacked a fragment, against six data records.
+- A release has its claim's code. If four of the core die after a narrow claim was stored, its release waits for their replacement.
 - **Why the twenty fastest seats [cost the servers two fifths more](spare-seats.md#the-throwaways-40)** is still not measured. By the code, the first holder announces a record, so a varying first holder makes many thin streams of news. Servers here took 1.6 CPU-s a second on even links, and 1.7 with a quarter slow.
 - **Overwrites take two rounds.** Staging a chunk's intent ahead is not enough for one: the record would have to be tentative, as an offer is, and a dead writer's offer on exactly k members leaves its bytes in doubt. Over synced bytes that is a new harm, and needs the model.
 - A round that lasts over a second probes all 28 members, though most have answered: two to five probes for each flush here.
