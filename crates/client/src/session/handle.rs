@@ -49,6 +49,7 @@ pub(super) struct Watch {
     pub standing: OnceLock<Arc<Standing>>,
     /// That of its opener's run, if it is open for writing and the opener is in a Slurm job.
     pub run: OnceLock<Arc<super::job_runs::RunStanding>>,
+    pub waiting_writes: OnceLock<super::stream::WaitingWrites>,
     /// See [`Handle::set_may_sieve`].
     pub may_sieve: OnceLock<bool>,
     /// The lost bytes for which it has been given zeros: see [`Handle::read_for_sieving`].
@@ -253,6 +254,7 @@ impl Handle {
             opened,
             standing,
             run,
+            waiting_writes: OnceLock::new(),
             may_sieve,
             read_as_zeros,
             doubted_cuts,

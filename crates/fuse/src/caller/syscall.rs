@@ -28,6 +28,8 @@ use crate::failure::Result;
 /// A caller may not have gone to sleep yet. It is looked at this often, and this many times.
 const GLANCE: Duration = Duration::from_millis(1);
 const MAX_GLANCES: usize = 60_000;
+/// Only this many at a writer that is between two calls, because an `fsync` waits meanwhile.
+const GLANCES_AT_A_WRITER: usize = 20;
 /// A thread that reads requests looks only this many times, with no pause.
 const MAX_YIELDS: usize = 8;
 
@@ -154,6 +156,18 @@ impl Call {
         line.is_some_and(|line| {
             Self::parse(&line, |_| None).map_or_else(|| line == RUNNING || is_busy(), |call| call.is_open())
         })
+    }
+
+    /// Where the write to this inode began in which the thread sleeps. One that runs gets a moment to reach its next. This can block.
+    pub(crate) fn start_of_waiting_write(thread: Thread, inode: u64) -> Option<u64> {
+        let glance = || {
+            Self::if_asleep(thread).or_else(|| {
+                std::thread::sleep(GLANCE);
+                None
+            })
+        };
+        let call = (0..GLANCES_AT_A_WRITER).find_map(|_| glance())?.filter(Self::is_64_bit_write)?;
+        (thread.inode(call.descriptor(0))? == inode).then(|| call.start_of_write(thread))?
     }
 
     /// False if that is not sure. This can block.

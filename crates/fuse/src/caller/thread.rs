@@ -59,6 +59,11 @@ impl Thread {
         field(&self.fdinfo(descriptor).ok()?, "pos:")?.parse().ok()
     }
 
+    /// The inode number of a descriptor's file. Linux shows it from 5.14 on.
+    pub(crate) fn inode(self, descriptor: RawFd) -> Option<u64> {
+        field(&self.fdinfo(descriptor).ok()?, "ino:")?.parse().ok()
+    }
+
     pub(crate) fn fdinfo(self, descriptor: RawFd) -> io::Result<String> {
         fs::read_to_string(format!("/proc/{}/fdinfo/{descriptor}", self.0))
     }

@@ -7,9 +7,11 @@ use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering};
 
 use client::{Handle, PerUser, Running};
 use fuser::{Errno, FileHandle, INodeNo, OpenAccMode, OpenFlags};
+use futures::FutureExt;
 use parking_lot::{Mutex, RwLock};
 use protocol::guest::Right;
 
+use crate::caller::blocking_pool::{self, OPTIONAL_JOB_TIMEOUT};
 use crate::caller::jobs::Account;
 use crate::caller::last_request::Caller;
 use crate::caller::syscall::{Call, can_trace_everyone};
@@ -51,7 +53,19 @@ pub(crate) struct OpenFile {
     appends: AtomicBool,
     is_truncating: AtomicBool,
     /// The thread that last wrote through it, or zero.
-    last_writer: AtomicU32,
+    last_writer: Arc<AtomicU32>,
+}
+
+/// The kernel locks an inode for each `fsync`, and while one waits for that lock. The other ranks' writes then wait where the mount
+/// cannot see them, so their streams would seem idle, and would be ended and begun again for each rank that finishes.
+fn show_waiting_writes(handle: &Handle, user: u32, last_writer: Arc<AtomicU32>) {
+    let inode = handle.id().0;
+    handle.look_for_waiting_writes(move |offsets| {
+        let thread = Thread(last_writer.load(Ordering::Relaxed));
+        let look =
+            move || Call::start_of_waiting_write(thread, inode).is_some_and(|start| offsets.contains(&start));
+        blocking_pool::run(user, OPTIONAL_JOB_TIMEOUT, look).map(|found| found == Some(true)).boxed()
+    });
 }
 
 impl Drop for OpenFile {
@@ -68,6 +82,8 @@ impl OpenFile {
         (opened, running): (Opened, Option<Running>),
         flags: OpenFlags,
     ) -> Self {
+        let last_writer = Arc::default();
+        show_waiting_writes(&handle, slot.user, Arc::clone(&last_writer));
         Self {
             handle,
             user: slot.user,
@@ -86,7 +102,7 @@ impl OpenFile {
             deputies: Deputies::default(),
             appends: AtomicBool::new(false),
             is_truncating: AtomicBool::new(false),
-            last_writer: AtomicU32::new(0),
+            last_writer,
         }
     }
 

@@ -15,7 +15,8 @@ const BACKLOG_TIME: Duration = Duration::from_secs(1);
 const BYTES_MIN: u64 = 8 << 20;
 /// One record is enough beside many other streams of the node, whose records keep the servers busy meanwhile.
 const CROWDED_BYTES_MIN: u64 = 4 << 20;
-const CROWD: usize = 4;
+/// More streams of one file than this are many.
+pub(super) const CROWD: usize = 4;
 const BYTES_MAX: u64 = 48 << 20;
 /// A stream's records usually go to one group, and are late together. So a write may pass the bound once it has waited this long for it.
 const WAIT_MAX: Duration = Duration::from_secs(1);
@@ -57,9 +58,9 @@ impl Backlog {
         }
     }
 
-    /// For a stream that begins beside so many others.
-    pub fn share_with(&mut self, others: usize) {
-        if others >= CROWD {
+    /// The node has many streams now.
+    pub fn note_crowd(&mut self) {
+        if self.least != CROWDED_BYTES_MIN {
             (self.limit, self.least) = (CROWDED_BYTES_MIN, CROWDED_BYTES_MIN);
             self.wait_max = CROWDED_WAIT_MAX;
         }

@@ -48,14 +48,17 @@ mod syncs;
 pub(super) mod table;
 mod task;
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::BoxFuture;
 use tokio::time::timeout;
 
 use super::Handle;
 use crate::{Buffering, Result};
 use rooms::Writer;
+pub(super) use state::WaitingWrites;
 use state::{Offer, Phase, State, Stream};
 
 /// A larger write goes to the servers, where it is pipelined anyway.
@@ -76,6 +79,15 @@ impl Handle {
     /// Whether any descriptor of this client is writing the file behind just now.
     pub fn has_streams(&self) -> bool {
         !self.0.watch.buffer.streams.is_empty()
+    }
+
+    /// Gives its streams a way to find out whether a write on this descriptor has begun within these offsets, and is held up on its way
+    /// here. Such a stream is not idle, so neither time nor another descriptor's `fsync` ends it. Only the first call counts.
+    pub fn look_for_waiting_writes(
+        &self,
+        look: impl Fn(RangeInclusive<u64>) -> BoxFuture<'static, bool> + Send + Sync + 'static,
+    ) {
+        self.0.watch.waiting_writes.get_or_init(|| Arc::new(look));
     }
 
     /// Whether a write at this offset would go on with a stream, so that [`Self::stream`] is likely to take it.
@@ -178,6 +190,9 @@ impl Handle {
             offset..offset + length as u64,
             self.file(),
         );
+        if let Some((stream, look)) = stream.as_ref().zip(watch.waiting_writes.get()) {
+            stream.waiting_writes.get_or_init(|| look.clone());
+        }
         Ok(stream.inspect(|stream| watch.session.host.detach(stream.clone().run(self.clone()))))
     }
 

@@ -1,11 +1,12 @@
 //! One stream's claims, and the record that it is filling.
 
 use std::collections::{BTreeSet, VecDeque};
-use std::ops::Range;
-use std::sync::Arc;
+use std::ops::{Range, RangeInclusive};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use data::{AcceptTimes, Claim, End, Filling, Right};
+use futures::future::BoxFuture;
 use host::Charge;
 use layout::Layout;
 use parking_lot::Mutex;
@@ -43,7 +44,13 @@ pub(super) struct Stream {
     pub news: Arc<Notify>,
     /// Wakes the writes and the syncs that wait for it.
     pub progress: Notify,
+    /// Its descriptor's.
+    pub waiting_writes: OnceLock<WaitingWrites>,
 }
+
+/// See [`crate::Handle::look_for_waiting_writes`].
+pub(in crate::session) type WaitingWrites =
+    Arc<dyn Fn(RangeInclusive<u64>) -> BoxFuture<'static, bool> + Send + Sync>;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Phase {
@@ -130,7 +137,7 @@ impl State {
             || self.kept.right(&(0..self.frontier)) == Right::Ended
     }
 
-    fn keep_rights(&mut self) {
+    pub fn keep_rights(&mut self) {
         if self.last_offer >= self.rights_kept + KEEP_RIGHTS_PERIOD {
             self.rights_kept = self.last_offer;
             self.claims.iter().for_each(|claim| claim.keep_right());
@@ -194,7 +201,13 @@ impl Stream {
             rights_kept: Instant::now(),
             writes: 0,
         };
-        Self { descriptor, state: Mutex::new(state), news: Arc::default(), progress: Notify::new() }
+        Self {
+            descriptor,
+            state: Mutex::new(state),
+            news: Arc::default(),
+            progress: Notify::new(),
+            waiting_writes: OnceLock::new(),
+        }
     }
 
     /// From its first byte to its frontier.

@@ -13,6 +13,7 @@ use parking_lot::Mutex;
 use protocol::watch::SERVER_TERM;
 use tokio::sync::{Notify, watch};
 
+use super::backlog::CROWD;
 use super::habits::{Habits, Manner};
 use super::kept::jump_max;
 use super::state::Stream;
@@ -238,11 +239,15 @@ impl Streams {
         let stream = Arc::new(table.new_stream(descriptor, call, file.layout().chunk_at(0).end)?);
         {
             let state = &mut *stream.state.lock();
-            state.backlog.share_with(table.streams.len());
             state.manner =
                 if state.call_end.is_some() { Manner::Appends } else { table.habits.of(descriptor).manner };
         }
         table.streams.push(stream.clone());
+        // Ranks that run ahead of the others sync early, and each sync stops the node's writes.
+        for each in table.streams.iter().take(CROWD).chain([&stream]).filter(|_| table.streams.len() > CROWD)
+        {
+            each.state.lock().backlog.note_crowd();
+        }
         Some(stream)
     }
 

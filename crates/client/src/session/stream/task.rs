@@ -88,10 +88,11 @@ impl Stream {
                 () = handle.file().no_room().notified() => break,
                 () = &mut tick => {
                     tick.as_mut().reset(Instant::now() + TICK);
-                    let state = &mut *self.state.lock();
-                    if state.last_offer.elapsed() >= IDLE_MAX {
+                    let is_idle = || self.state.lock().last_offer.elapsed() >= IDLE_MAX;
+                    if is_idle() && !self.has_waiting_write().await && is_idle() {
                         break;
                     }
+                    let state = &mut *self.state.lock();
                     // A record that a waiting write would fill has no room to leave either.
                     let is_held_back = state.wanted > state.frontier && !state.in_flight.is_empty();
                     let is_old = |record: &mut Record| record.began.elapsed() >= RECORD_AGE_MAX && !is_held_back;
