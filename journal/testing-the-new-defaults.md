@@ -19,6 +19,7 @@ No read gave stale or foreign bytes, and no synced byte was lost. All findings a
 | 6 | An append beside a node that is silent for 6 s lands at the end of its claim. When the node returns, the file has 3.3 MB of zeros before the append. | As in 1 |
 | 7 | Lost bytes become zeros once any descriptor on a rerun's node closes, even ahead of a rank that has not synced. The manual speaks of the rerun's own `fsync` or `close`. | Write part-way into a lost run, and close another descriptor that has written elsewhere. |
 | 8 | A rerun through a shared mapping faults on the lost pages, so it must truncate first. | As in 2 |
+| 9 | **A loss appears after the file was published.** The unwritten end of a claim read as a hole, and a rename and two links succeeded. Twelve seconds later, `fsync` on the same node reported that byte as lost. | Once, in the stream check on a later build. The holder was paused 2 ms into its `fsync`. One server was then wiped, its replacement paused, and the holder fenced. Not reproduced. |
 
 Findings 1, 2 and 6 share a cause that a new feature can meet again: a size that includes a claim is fit to report, but not to act on.
 
@@ -35,6 +36,7 @@ Findings 1, 2 and 6 share a cause that a new feature can meet again: a size that
 | 8+2+4; 15 | Trusted clocks | 64,619 | 41 | Finding 5, and a false alarm |
 | 8+2+4; 16 | A later build; trusted clocks, `stripeline run` | 32,454 | 48 | A false alarm |
 | 4+2+1; 9 | A later build; pauses and cuts, `stripeline run`, a synchronous mount | 47,850 | 38 | Clean |
+| 4+2+1; 9 | A later build; trusted clocks | 60,408 | 40 | Finding 9 |
 
 The false alarms, and a review of the judge, are in [the changed tests](changed-tests.md#a-second-reading-of-the-checks-of-write-behind).
 Another checker of the main job, on a sparse 512 GiB file at 8+2+4, broke no rule in 112 checkpoints and 20 faults.
