@@ -78,5 +78,6 @@ The election took about 2.3 s. The rest has three parts, which one run each cann
 ## What is left
 
 - A file for each rank is still four requests, three of them in a row under the directory's lock. One process still waits for a commit, a write and its marks for each file. Only a delegation of the directory removes those.
+- No test on a real mount counts the refreshes of ranks that write at once. One that took the least of five tries passed without the change too. A unit test has the rule.
 - An `O_TRUNC` that comes apart from its open reaches its file by two walks from the mount's root, which are two more confirmations.
 - A mount that may trace every process gets `O_TRUNC` within the open. Its first rank does not wait for the others, and none of this was measured there.
