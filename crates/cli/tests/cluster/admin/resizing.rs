@@ -6,6 +6,8 @@ use crate::fixture::{Kept, assert_refused, bench, command, json, launch};
 #[test]
 fn new_servers_take_an_even_share_of_old_files_and_of_new_ones() {
     let cluster = launch(Plan::servers(12));
+    // Spare seats would bring a second code, with groups of its own.
+    cluster.run(&["code", "spare-seats", "off"]).unwrap();
     let old = Kept::write(&cluster, OLD_CHECKPOINT);
     under_load(&cluster, || {
         (12..24).for_each(|server| cluster.start(Node::Store(server)).unwrap());

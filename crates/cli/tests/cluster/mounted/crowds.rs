@@ -35,11 +35,14 @@ fn checkpoint<T>(file: &File, ranks: usize, meanwhile: impl FnOnce(&AtomicUsize)
 }
 
 /// A file that ranks can write in parallel, and one whose `fsync` is answered as soon as the mount reads the request.
-fn prepare() -> (Cluster, File, File) {
-    let cluster = crate::fixture::launch(Plan { code: Some("4+2".into()), ..Plan::servers(6).mounts(1) });
+fn prepare(mount_flags: &[&str]) -> (Cluster, File, File) {
+    let plan = Plan { code: Some("4+2".into()), servers: 6, mounts: 1, ..super::plan(mount_flags) };
+    let cluster = crate::fixture::launch(plan);
     let [file, idle] = ["file", "idle"].map(|name| open(&cluster.mount_points()[0].join(name)));
     file.set_len(2 * CALL as u64).unwrap();
     file.write_all_at(b"first", 0).unwrap();
+    // The `fsync` of a file that this node has not written would ask the servers for other nodes' claims.
+    idle.write_all_at(b"first", 0).unwrap();
     (cluster, file, idle)
 }
 
@@ -47,7 +50,7 @@ fn prepare() -> (Cluster, File, File) {
 #[test]
 fn as_root_other_calls_overtake_the_writes_of_a_checkpoint() {
     const RANKS: usize = 120;
-    let (cluster, file, idle) = prepare();
+    let (cluster, file, idle) = prepare(&["--synchronous"]);
     cluster.pause(Node::Mount(0)).unwrap();
     let ended_first = checkpoint(&file, RANKS, |ended| {
         cluster.resume(Node::Mount(0));
@@ -62,7 +65,16 @@ fn as_root_other_calls_overtake_the_writes_of_a_checkpoint() {
 /// CL5.
 #[test]
 fn as_root_the_writes_of_hundreds_of_ranks_outlast_a_stall() {
-    let (cluster, file, idle) = prepare();
+    outlast_a_stall(&["--synchronous"]);
+}
+
+#[test]
+fn as_root_they_do_on_a_mount_that_writes_behind() {
+    outlast_a_stall(&[]);
+}
+
+fn outlast_a_stall(mount_flags: &[&str]) {
+    let (cluster, file, idle) = prepare(mount_flags);
     let servers = || (0..cluster.plan().servers).map(Node::Store);
     servers().for_each(|server| cluster.pause(server).unwrap());
     checkpoint(&file, 290, |_| {

@@ -62,7 +62,7 @@ fn a_user_who_takes_every_lock_they_can_leaves_others_their_locks_and_appends() 
 fn parked_writes_are_bounded_by_user() {
     const LARGE: usize = 80;
     const SMALL: usize = 2100;
-    let cluster = launch_for_users();
+    let cluster = super::opened_to_users(super::launch(&["--synchronous"]));
     let directory = shared_directory(&cluster);
     let [hoarded, victims] =
         [HOARDER, VICTIM].map(|user| as_user(user, || open(&directory.join(user.to_string()))));

@@ -248,7 +248,7 @@ fn is_answering(mount: &OddMount, idle: &File) -> bool {
 #[test]
 fn a_mount_whose_tmpdir_is_on_itself_outlasts_a_stall() {
     let cluster = launch(&[]);
-    let mount = OddMount::start(&cluster, r#"TMPDIR="$1" exec "$2" mount "$1""#);
+    let mount = OddMount::start(&cluster, r#"TMPDIR="$1" exec "$2" mount --synchronous "$1""#);
     let (idle, mut was_answering) = (open(&mount.join("idle")), false);
     let failures = overfill(&cluster, &mount.join("file"), || was_answering = is_answering(&mount, &idle));
     assert!(was_answering && failures.iter().all(Option::is_none), "{failures:?}");
@@ -258,8 +258,10 @@ fn a_mount_whose_tmpdir_is_on_itself_outlasts_a_stall() {
 fn as_root_stuck_writes_that_find_the_tmpdir_full_hold_up_no_other_call() {
     let (cluster, small) = (launch(&[]), TempDir::new().unwrap());
     succeed(&mut shell(r#"mount -t tmpfs -o size=4k tmpfs "$1""#, &[small.path()]));
-    let mount =
-        OddMount::start(&cluster, &format!(r#"TMPDIR={} exec "$2" mount "$1""#, small.path().display()));
+    let mount = OddMount::start(
+        &cluster,
+        &format!(r#"TMPDIR={} exec "$2" mount --synchronous "$1""#, small.path().display()),
+    );
     let (idle, mut was_answering) = (open(&mount.join("idle")), false);
     let failures = overfill(&cluster, &mount.join("file"), || was_answering = is_answering(&mount, &idle));
     fuse::unmount(small.path()).unwrap();

@@ -112,7 +112,7 @@ fn syncs_beside_stuck_write(prepare: fn(&File), patience: Duration) -> bool {
 #[test]
 fn a_mount_stays_small_and_lets_processes_die_however_many_writers_wait() {
     const WRITERS: usize = 96;
-    let cluster = launch(&["--deadline", "1h"]);
+    let cluster = launch(&["--synchronous", "--deadline", "1h"]);
     let [here, there] = on_both(&cluster, "file");
     let (slab, opened, frozen) = (noise(2 << 20), Barrier::new(WRITERS + 1), Barrier::new(WRITERS + 1));
     let (started, writers) = mpsc::channel();

@@ -62,7 +62,7 @@ def fails(call, *arguments):
         return True
 "#;
     let script = &[prelude, script].concat();
-    let site = Site::on(launch_in_memory(&["--deadline=5s"]));
+    let site = Site::on(launch_in_memory(&["--synchronous", "--deadline=5s"]));
     let kill = || site.cluster.kill_all((0..site.cluster.plan().servers).map(Node::Store)).unwrap();
     cue(site.run("python3").args(["-c", script]), kill, |next_line| {
         assert_eq!(next_line(), "failed");
@@ -74,7 +74,7 @@ def fails(call, *arguments):
 /// CN2.
 #[test]
 fn fsync_fails_until_a_failed_write_is_repeated_or_cut_off() {
-    let site = Site::new();
+    let site = Site::synchronous();
     let account = Account::new(&site);
     let [repeated, cut, emptied, copied] =
         ["repeated", "cut", "emptied", "copied"].map(|name| open(&account.path.join(name)));
@@ -131,7 +131,7 @@ os.fsync(file)
 /// DI1 and US2.
 #[test]
 fn a_log_may_abandon_a_failed_pwrite_by_writing_further_back() {
-    let site = Site::new();
+    let site = Site::synchronous();
     let account = Account::new(&site);
     let [log, with_header, mut stream] =
         ["log", "header", "stream"].map(|name| open(&account.path.join(name)));
@@ -156,7 +156,7 @@ fn a_log_may_abandon_a_failed_pwrite_by_writing_further_back() {
 #[test]
 #[should_panic(expected = "CT12: the next commit failed")]
 fn known_bug_ct12_a_log_that_abandons_a_failed_pwrite_has_one_more_commit_fail() {
-    let site = Site::new();
+    let site = Site::synchronous();
     let account = Account::new(&site);
     let log = open(&account.path.join("log"));
     log.write_all_at(&[1; 100], 0).unwrap();
@@ -170,7 +170,7 @@ fn known_bug_ct12_a_log_that_abandons_a_failed_pwrite_has_one_more_commit_fail()
 /// CT8.
 #[test]
 fn a_truncate_hides_no_other_bytes_that_it_leaves_in_the_place_of_a_failed_write() {
-    let site = Site::new();
+    let site = Site::synchronous();
     let account = Account::new(&site);
     // Whether it appends, how much it writes before the truncate, the new size, and how much it writes afterwards.
     let cases = [
@@ -209,7 +209,7 @@ libc.sync_file_range(file, ctypes.c_long(0), ctypes.c_long(0), 7)
 assert libc.fsync(file) == -1
 os.fsync(file)
 "#;
-    let site = Site::new();
+    let site = Site::synchronous();
     let account = Account::new(&site);
     drop(open(&account.path.join("file")));
     account.fill();
@@ -219,7 +219,7 @@ os.fsync(file)
 /// DI2 and DI7.
 #[test]
 fn one_fsync_fails_whatever_has_taken_the_place_of_a_failed_write() {
-    let site = Site::new();
+    let site = Site::synchronous();
     let account = Account::new(&site);
     let cases = [(false, 1), (false, 2), (true, 1), (true, 2)];
     let files = cases.map(|case| account.create(&format!("{case:?}"), case.0));
@@ -235,7 +235,7 @@ fn one_fsync_fails_whatever_has_taken_the_place_of_a_failed_write() {
 
 #[test]
 fn a_pwrite_that_is_repeated_fails_no_fsync() {
-    let site = Site::new();
+    let site = Site::synchronous();
     let account = Account::new(&site);
     let file = account.create("file", false);
     account.fill();
@@ -265,7 +265,7 @@ os.fsync(file)
 /// CN1.
 #[test]
 fn fwrite_reports_a_full_quota_under_run() {
-    let site = Site::new();
+    let site = Site::synchronous();
     let account = Account::new(&site);
     drop(open(&account.path.join("state")));
     account.fill();
@@ -275,7 +275,7 @@ fn fwrite_reports_a_full_quota_under_run() {
 /// CN4.
 #[test]
 fn fortran_reads_no_further_ahead_under_run() {
-    let site = Site::new();
+    let site = Site::synchronous();
     fs::write(site.mount(0).join("records"), [b'o'; 800_000]).unwrap();
     succeed(&mut site.run(site.build("gfortran -o program $1/buffers.f90")));
 }

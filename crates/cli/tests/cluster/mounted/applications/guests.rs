@@ -50,7 +50,7 @@ struct Guest {
 
 impl Guest {
     fn new(right: Right) -> Guest {
-        let (site, bytes) = (Site::new(), noise(100_000));
+        let (site, bytes) = (Site::synchronous(), noise(100_000));
         for name in ["own", "other"] {
             fs::write(site.mount(0).join(name), &bytes).unwrap();
         }
@@ -173,7 +173,7 @@ async fn as_root_a_staged_record_cannot_land_after_an_unseen_callers_truncate_to
 
 #[test]
 fn a_mount_gives_only_the_rights_with_which_the_descriptor_was_opened() {
-    let site = Site::new();
+    let site = Site::synchronous();
     let path = site.mount(0).join("file");
     let write_only = File::create(&path).unwrap();
     let read_only = File::open(&path).unwrap();
@@ -268,7 +268,7 @@ async fn an_administrator_can_switch_capabilities_off_for_the_cluster_and_a_rest
 
 #[test]
 fn switching_capabilities_off_names_a_server_that_has_not_heard() {
-    let site = Site::new();
+    let site = Site::synchronous();
     let (cluster, server) = (&site.cluster, harness::Node::Store(4));
     cluster.pause(server).unwrap();
     let complaint = cluster.run(&["capabilities", "off"]).unwrap_err().to_string();

@@ -113,19 +113,19 @@ impl Drop for Stalled<'_> {
 /// D3.
 #[test]
 fn a_signal_handler_that_never_returns_runs_only_after_the_write() {
-    succeed(&mut scene(&Site::new(), "jump"));
+    succeed(&mut scene(&Site::synchronous(), "jump"));
 }
 
 /// D3.
 #[test]
 fn so_does_a_handler_that_another_thread_installs_during_the_write() {
-    succeed(&mut scene(&Site::new(), "late-jump"));
+    succeed(&mut scene(&Site::synchronous(), "late-jump"));
 }
 
 /// D3.
 #[test]
 fn so_does_a_handler_that_is_installed_while_the_write_waits_for_its_mount() {
-    let site = Site::new();
+    let site = Site::synchronous();
     let mut stalled = Stalled::start_in_announcement(&site, "far-jump");
     writeln!(stalled.program.stdin.as_mut().unwrap()).unwrap();
     assert_eq!(next_line(&mut stalled.program), "sent");
@@ -135,7 +135,7 @@ fn so_does_a_handler_that_is_installed_while_the_write_waits_for_its_mount() {
 
 #[test]
 fn a_signal_with_no_handler_ends_a_write_that_waits_for_its_mount() {
-    let site = Site::new();
+    let site = Site::synchronous();
     let mut stalled = Stalled::start(&site, "far", libc::SYS_ioctl);
     stalled.signal(Signal::TERM);
     wait_until("the program to die", || Ok(stalled.is_over())).unwrap();
@@ -144,7 +144,7 @@ fn a_signal_with_no_handler_ends_a_write_that_waits_for_its_mount() {
 
 #[test]
 fn a_signal_with_no_handler_still_ends_a_stalled_write() {
-    let site = Site::new();
+    let site = Site::synchronous();
     let mut stalled = Stalled::start(&site, "small", libc::SYS_futex);
     stalled.signal(Signal::TERM);
     wait_until("the program to die", || Ok(stalled.is_over())).unwrap();
@@ -153,7 +153,7 @@ fn a_signal_with_no_handler_still_ends_a_stalled_write() {
 /// C10.
 #[test]
 fn a_write_fails_when_its_mount_dies() {
-    let site = Site::new();
+    let site = Site::synchronous();
     let stalled = Stalled::start(&site, "orphaned", libc::SYS_futex);
     site.cluster.kill(Node::Mount(0)).unwrap();
     stalled.expect_success();
@@ -162,7 +162,7 @@ fn a_write_fails_when_its_mount_dies() {
 /// C10. The mount might be dead, and its locks another node's.
 #[test]
 fn a_write_makes_no_new_attempt_while_its_mount_is_silent() {
-    let site = Site::new();
+    let site = Site::synchronous();
     let stalled = Stalled::start(&site, "small", libc::SYS_futex);
     let size = || fs::metadata(site.mount(1).join("file")).unwrap().len();
     // The attempt that is under way goes with the servers.
@@ -181,7 +181,7 @@ fn a_write_makes_no_new_attempt_while_its_mount_is_silent() {
 /// D15.
 #[test]
 fn a_write_succeeds_though_a_lock_is_taken_while_it_announces_that_the_file_has_grown() {
-    let site = Site::new();
+    let site = Site::synchronous();
     let neighbour = open(&site.mount(0).join("file"));
     let stalled = Stalled::start_in_announcement(&site, "far");
     flock(&neighbour, FlockOperation::LockShared).unwrap();
@@ -192,7 +192,7 @@ fn a_write_succeeds_though_a_lock_is_taken_while_it_announces_that_the_file_has_
 /// D16.
 #[test]
 fn a_suspension_does_not_use_up_a_writes_deadline() {
-    let site = Site::with_mount_flags(&["--deadline=10s"]);
+    let site = Site::with_mount_flags(&["--synchronous", "--deadline=10s"]);
     let stalled = Stalled::start(&site, "small", libc::SYS_futex);
     stalled.signal(Signal::STOP);
     std::thread::sleep(Duration::from_secs(12));

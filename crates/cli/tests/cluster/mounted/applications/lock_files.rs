@@ -13,7 +13,7 @@ use super::{PROGRAMS, Site};
 
 #[test]
 fn as_root_a_lost_lock_stops_a_stranger_until_its_holder_is_killed() {
-    let site = Site::new();
+    let site = Site::synchronous();
     fs::set_permissions(site.mount(0), Permissions::from_mode(0o777)).unwrap();
     for name in ["lock", "data"] {
         open(&site.mount(1).join(name)).set_permissions(Permissions::from_mode(0o666)).unwrap();

@@ -44,6 +44,11 @@ impl Site {
         Site::with_mount_flags(&[])
     }
 
+    /// Where `stripeline run` writes around the mounts. It leaves plain writes to a mount that writes behind.
+    fn synchronous() -> Site {
+        Site::with_mount_flags(&["--synchronous"])
+    }
+
     fn with_mount_flags(flags: &[&str]) -> Site {
         Site::on(launch(flags))
     }
@@ -83,8 +88,17 @@ impl Site {
 
     /// How many bytes pass between the kernel and the mounts while `work` runs.
     fn through_mounts(&self, work: impl FnOnce()) -> u64 {
+        self.growth_of(kernel_traffic, work)
+    }
+
+    /// The same, but only from the kernel to the mounts, as writes go.
+    fn sent_to_mounts(&self, work: impl FnOnce()) -> u64 {
+        self.growth_of(kernel_requests, work)
+    }
+
+    fn growth_of(&self, counter: fn(u32) -> u64, work: impl FnOnce()) -> u64 {
         let pids = [0, 1].map(|mount| self.cluster.pid(Node::Mount(mount)).unwrap());
-        let count = || pids.into_iter().map(kernel_traffic).sum::<u64>();
+        let count = || pids.into_iter().map(counter).sum::<u64>();
         let before = count();
         work();
         count() - before
@@ -104,20 +118,25 @@ fn cue(program: &mut Command, before: impl FnOnce(), after: impl FnOnce(&mut dyn
     assert!(status.success(), "it ended with {status}");
 }
 
-/// All that a mount has written, and what it has read on the threads that take the kernel's requests.
+/// All that a mount has written, and the kernel's requests.
+pub(super) fn kernel_traffic(mount: u32) -> u64 {
+    kernel_requests(mount) + io_counter(format!("/proc/{mount}").as_ref(), "wchar: ")
+}
+
+/// What a mount has read on the threads that take the kernel's requests.
 ///
 /// Its other threads read tables of the whole machine, such as `/proc/locks`, whose length depends on the other tests.
-pub(super) fn kernel_traffic(mount: u32) -> u64 {
-    let process = PathBuf::from(format!("/proc/{mount}"));
-    let counter = |task: &Path, name: &str| -> u64 {
-        let counters = fs::read_to_string(task.join("io")).unwrap();
-        counters.lines().find_map(|line| line.strip_prefix(name)).unwrap().parse().unwrap()
-    };
-    let threads = fs::read_dir(process.join("task")).unwrap().flatten().map(|thread| thread.path());
+fn kernel_requests(mount: u32) -> u64 {
+    let threads = fs::read_dir(format!("/proc/{mount}/task")).unwrap().flatten().map(|thread| thread.path());
     let readers = threads.filter(|thread| {
         fs::read_to_string(thread.join("comm")).is_ok_and(|name| name.starts_with("fuser-"))
     });
-    readers.map(|thread| counter(&thread, "rchar: ")).sum::<u64>() + counter(&process, "wchar: ")
+    readers.map(|thread| io_counter(&thread, "rchar: ")).sum()
+}
+
+fn io_counter(task: &Path, name: &str) -> u64 {
+    let counters = fs::read_to_string(task.join("io")).unwrap();
+    counters.lines().find_map(|line| line.strip_prefix(name)).unwrap().parse().unwrap()
 }
 
 /// A library that was built for these tests.

@@ -84,7 +84,7 @@ fn assert_door(way: Way, share: f64) {
 
 #[test]
 fn collective_strided_mpi_io_is_right() {
-    let site = Site::new();
+    let site = Site::synchronous();
     let program = site.build("mpicc -O2 -o program $1/strided.c");
     for way in WAYS {
         assert_door(way, site.job(way, &program, "strided", "collective"));
@@ -173,16 +173,22 @@ fn independent_mpi_io_and_write_only_fortran_are_right_on_buffered_mounts() {
 
 #[test]
 fn fortran_direct_access_is_right() {
-    let site = Site::new();
+    let site = Site::synchronous();
     let program = site.build("mpifort -O2 -o program $1/records.f90");
-    for way in [WAYS[0], WAYS[2]] {
-        // Under `run` the writes go around the mounts, and the strided reads are left to them.
-        let (share, shares) = (
-            site.job(way, &program, "records", ""),
-            if way.0 == Door::Preload { 0.5..1.2 } else { 2.0..f64::MAX },
-        );
-        assert!(shares.contains(&share), "{way:?}: {share} went by the mounts");
-    }
+    assert_door(WAYS[0], site.job(WAYS[0], &program, "records", ""));
+    // Under `run` the writes go around the mounts, and the strided reads are left to them.
+    let sent = site.sent_to_mounts(|| _ = site.job(WAYS[2], &program, "records", ""));
+    let size = fs::metadata(site.mount(0).join(WAYS[2].name("records"))).unwrap().len();
+    assert!(sent < size / 4, "{sent} of {size} bytes were written through the mounts");
+}
+
+#[test]
+fn collective_strided_mpi_io_and_fortran_are_right_when_written_behind() {
+    let site = Site::new();
+    let program = site.build("mpicc -O2 -o program $1/strided.c");
+    WAYS.into_iter().for_each(|way| _ = site.job(way, &program, "strided", "collective"));
+    let program = site.build("mpifort -O2 -o program $1/records.f90");
+    [WAYS[0], WAYS[2]].into_iter().for_each(|way| _ = site.job(way, &program, "records", ""));
 }
 
 #[test]

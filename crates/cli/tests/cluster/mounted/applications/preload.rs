@@ -31,7 +31,7 @@ impl Site {
 
 /// Returns how many bytes went through the mounts.
 fn play(name: &str) -> u64 {
-    let site = Site::new();
+    let site = Site::synchronous();
     let mut scene = site.scene(name);
     site.through_mounts(|| drop(succeed(&mut scene)))
 }
@@ -55,7 +55,7 @@ fn a_long_read_that_loses_the_position_leaves_the_rest_of_its_buffer() {
 
 #[test]
 fn a_file_whose_first_chunk_has_another_code_goes_around_the_mount_too() {
-    let site = Site::new();
+    let site = Site::synchronous();
     site.cluster.run(&["code", "set", "3+2", "--first-chunk", "2+2"]).unwrap();
     let (source, bytes) = (site.workshop.path().join("source"), noise(13 << 20));
     fs::write(&source, &bytes).unwrap();
@@ -67,7 +67,7 @@ fn a_file_whose_first_chunk_has_another_code_goes_around_the_mount_too() {
 
 #[test]
 fn a_long_run_of_small_reads_is_left_to_a_mount_that_can_read_ahead() {
-    let (site, bytes) = (Site::new(), noise(13 << 20));
+    let (site, bytes) = (Site::synchronous(), noise(13 << 20));
     let (path, copy) = (site.mount(0).join("file"), site.workshop.path().join("copy"));
     fs::write(&path, &bytes).unwrap();
     let through_mount = |call: &str| {
@@ -129,7 +129,7 @@ fn a_thread_can_be_cancelled_at_a_large_call() {
 
 #[test]
 fn a_program_ends_with_its_last_thread_and_its_output_is_flushed() {
-    let site = Site::new();
+    let site = Site::synchronous();
     for name in ["last_thread", "surviving_threads"] {
         // The library's threads block every signal that the program could send itself.
         let mut scene = site.run("timeout");
@@ -156,7 +156,7 @@ fn a_process_can_work_through_many_files() {
 
 #[test]
 fn a_write_under_a_lock_goes_through_the_mount_whichever_descriptor_it_uses() {
-    let site = Site::new();
+    let site = Site::synchronous();
     let mut locked = site.run("flock");
     locked.args(["file", "dd", "if=/dev/zero", "of=file", "bs=1M", "count=2"]);
     let passed = site.through_mounts(|| drop(succeed(&mut locked)));
@@ -165,7 +165,7 @@ fn a_write_under_a_lock_goes_through_the_mount_whichever_descriptor_it_uses() {
 
 #[test]
 fn a_holder_whose_lock_has_lapsed_cannot_write() {
-    let site = Site::new();
+    let site = Site::synchronous();
     site.interrupt("lapsed_lock", || {
         site.cluster.pause(Node::Mount(0)).unwrap();
         fcntl_lock(open(&site.mount(1).join("file")), FlockOperation::LockExclusive).unwrap();
@@ -180,7 +180,7 @@ fn threads_that_share_a_position_read_each_byte_of_a_growing_file_once() {
 
 #[test]
 fn a_failed_write_never_moves_the_position_back_over_anothers_bytes() {
-    let site = Site::on(launch_in_memory(&["--deadline=5s"]));
+    let site = Site::on(launch_in_memory(&["--synchronous", "--deadline=5s"]));
     let servers = (0..site.cluster.plan().servers).map(Node::Store);
     site.interrupt("failed_write", || site.cluster.kill_all(servers).unwrap());
 }
@@ -197,14 +197,14 @@ fn processes_that_share_a_position_read_each_byte_once() {
 
 #[test]
 fn claims_between_any_two_steps_of_a_failed_write_never_overlap() {
-    let site = Site::on(launch_in_memory(&["--deadline=5s"]));
+    let site = Site::on(launch_in_memory(&["--synchronous", "--deadline=5s"]));
     let servers = (0..site.cluster.plan().servers).map(Node::Store);
     site.interrupt("jostled_failure", || site.cluster.kill_all(servers).unwrap());
 }
 
 #[test]
 fn a_process_carries_on_when_every_server_has_restarted_and_one_is_dead() {
-    let site = Site::new();
+    let site = Site::synchronous();
     let servers = (0..site.cluster.plan().servers).map(Node::Store);
     let passed = site.through_mounts(|| {
         site.interrupt("interlude", || {
@@ -218,7 +218,7 @@ fn a_process_carries_on_when_every_server_has_restarted_and_one_is_dead() {
 
 #[test]
 fn a_read_that_is_under_way_outlasts_a_restore_of_the_metadata() {
-    let site = Site::new();
+    let site = Site::synchronous();
     let (cluster, backup) = (&site.cluster, site.workshop.path().join("backup").display().to_string());
     site.interrupt("steady_reader", || {
         cluster.run(&["backup", &backup]).unwrap();
@@ -231,7 +231,7 @@ fn a_read_that_is_under_way_outlasts_a_restore_of_the_metadata() {
 
 #[test]
 fn fio_verifies_what_it_wrote() {
-    let site = Site::new();
+    let site = Site::synchronous();
     let job = "--name=job --filename=file --numjobs=3 --size=12M --offset_increment=12M --rw=randwrite \
                --bsrange=33k-1200k --bs_unaligned --verify=crc32c --verify_state_save=0 --fallocate=none";
     for engine in ["--ioengine=psync", "--ioengine=vsync --thread", "--ioengine=pvsync2"] {
@@ -243,7 +243,7 @@ fn fio_verifies_what_it_wrote() {
 
 #[test]
 fn as_root_another_user_takes_the_shortcut_to_what_is_theirs_and_to_nothing_else() {
-    let site = Site::new();
+    let site = Site::synchronous();
     let (mount, bytes) = (site.mount(0), noise(3 << 20));
     for (name, mode) in [("secret", 0o600), ("public", 0o644), ("shared", 0o666)] {
         fs::write(mount.join(name), if name == "shared" { &[] } else { &bytes[..] }).unwrap();
@@ -274,7 +274,7 @@ fn as_root_another_user_takes_the_shortcut_to_what_is_theirs_and_to_nothing_else
 
 #[test]
 fn as_root_a_process_that_cannot_reach_the_servers_says_so_and_uses_the_mount() {
-    let site = Site::new();
+    let site = Site::synchronous();
     let bytes = noise(1 << 20);
     fs::write(site.mount(0).join("from"), &bytes).unwrap();
     let copied = site.run("unshare").args(["--net", "dd", "if=from", "of=to", "bs=64K"]).output().unwrap();
@@ -299,14 +299,14 @@ fn run_gives_its_programs_status_and_names_what_it_cannot_find() {
 /// D70.
 #[test]
 fn the_position_after_an_append_is_at_its_end_whatever_another_mount_has_done() {
-    for flags in [&[][..], &["--buffered"]] {
+    for flags in [&[][..], &["--synchronous"], &["--buffered"]] {
         succeed(&mut Site::with_mount_flags(flags).scene("position_after_appends"));
     }
 }
 
 #[test]
 fn a_program_with_too_few_descriptors_for_the_servers_writes_through_the_mount() {
-    let site = Site::new();
+    let site = Site::synchronous();
     let (source, bytes) = (site.workshop.path().join("source"), noise(3 << 20));
     fs::write(&source, &bytes).unwrap();
     for limit in 8..16 {
@@ -321,7 +321,7 @@ fn a_program_with_too_few_descriptors_for_the_servers_writes_through_the_mount()
 /// EX3 and CR2.
 #[test]
 fn every_way_to_sync_tells_the_service_of_a_write_that_a_member_has_missed() {
-    let site = Site::new();
+    let site = Site::synchronous();
     succeed(Command::new(BINARY).arg("setstripe").arg(site.mount(0).join("file")).arg("--count=1"));
     let layout = Command::new(BINARY).args(["getstripe", "--json"]).arg(site.mount(0).join("file")).output();
     let layout: serde_json::Value = serde_json::from_slice(&layout.unwrap().stdout).unwrap();

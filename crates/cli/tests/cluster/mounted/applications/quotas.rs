@@ -21,7 +21,7 @@ fn assert_over_quota(command: &mut Command) {
 /// The tests on simulated time bound the overshoot.
 #[test]
 fn every_way_to_write_ends_in_edquot_and_a_delete_makes_room() {
-    let site = Site::new();
+    let site = Site::synchronous();
     let [here, there] = [0, 1].map(|mount| site.mount(mount).join("d"));
     let (quota, file) = (format!("quota set --dir {}/", here.display()), here.join("f"));
     fs::create_dir(&here).unwrap();
@@ -52,14 +52,14 @@ fn every_way_to_write_ends_in_edquot_and_a_delete_makes_room() {
 
 #[test]
 fn stores_through_a_mapping_end_with_sigbus_and_those_that_were_made_are_kept() {
-    let site = Site::new();
+    let site = Site::synchronous();
     fill_by_stores(&site, &site.mount(0).join("d/f"), "O_RDWR");
 }
 
 /// BL1.
 #[test]
 fn as_root_so_do_those_of_a_caller_that_the_mount_cannot_see() {
-    let site = Site::new();
+    let site = Site::synchronous();
     fill_by_stores(&site, &OddMount::blind(&site.cluster).join("d/f"), "O_RDONLY");
 }
 

@@ -17,7 +17,7 @@ fn on_request_stdio_writes_a_mib_at_a_time_and_flushes_where_the_program_says() 
 
 #[test]
 fn sendfile_to_a_mount_goes_around_the_kernel_with_the_same_results() {
-    let site = Site::new();
+    let site = Site::synchronous();
     let mut scene = site.run(site.build(BUILD));
     let passed = site.through_mounts(|| drop(succeed(scene.arg("copies").arg(site.mount(1)))));
     // The source, of 20 MiB, is read through the kernel.

@@ -30,7 +30,7 @@ fn scene(site: &Site, name: &str, flags: &str) -> Command {
 
 /// Plays a scene with the preload library and with the C API. Returns how many MiB went through the mounts.
 fn play_both_ways(name: &str, flags: &str) -> u64 {
-    let site = Site::new();
+    let site = Site::synchronous();
     let play = |way: String| drop(succeed(&mut scene(&site, name, &format!("{flags} {way}"))));
     site.through_mounts(|| [String::new(), with_api()].into_iter().for_each(play)) >> 20
 }
@@ -58,7 +58,7 @@ fn late_mount(site: &Site) -> (OddMount, File) {
 /// CN3.
 #[test]
 fn a_write_beside_dup2_goes_wholly_to_one_file() {
-    succeed(&mut scene(&Site::new(), "rotation", ""));
+    succeed(&mut scene(&Site::synchronous(), "rotation", ""));
 }
 
 /// CN3.
@@ -74,7 +74,7 @@ fn a_write_that_waits_behind_one_that_falls_back_succeeds_after_it() {
 }
 
 fn fall_back_in_a_stall(name: &str) {
-    let site = Site::new();
+    let site = Site::synchronous();
     let (mount, lateness) = late_mount(&site);
     stall(&site, scene(&site, name, "").current_dir(mount.join("")), || {
         lateness.set_len(2 * LIFETIME.as_secs()).unwrap();
@@ -88,7 +88,7 @@ fn fall_back_in_a_stall(name: &str) {
 /// CN5.
 #[test]
 fn a_write_at_a_shared_position_lands_only_after_the_one_before_it() {
-    let site = Site::new();
+    let site = Site::synchronous();
     let mut scene = scene(&site, "shared_output", "");
     // The scene writes 16 MiB, and reads them back through the kernel.
     assert_eq!(site.through_mounts(|| cue(&mut scene, || {}, |_| {})) >> 20, 16);
@@ -97,7 +97,7 @@ fn a_write_at_a_shared_position_lands_only_after_the_one_before_it() {
 /// CN5.
 #[test]
 fn no_write_at_a_shared_position_follows_the_gap_that_a_killed_writer_has_left() {
-    let site = Site::new();
+    let site = Site::synchronous();
     stall(&site, &mut scene(&site, "killed_writer", ""), || {});
 }
 
@@ -124,7 +124,7 @@ fn a_program_may_have_much_thread_local_data() {
 /// CN9.
 #[test]
 fn a_plug_in_may_make_large_calls_as_it_loads_and_wait_for_a_thread_that_does() {
-    let site = Site::new();
+    let site = Site::synchronous();
     for way in [String::new(), with_api()] {
         for on_load in ["plain", "small_stack"] {
             let built =
@@ -150,7 +150,7 @@ fn a_program_under_a_memory_limit_keeps_all_of_it() {
 #[test]
 #[should_panic(expected = "CT13: the library's threads count against the limit")]
 fn known_bug_ct13_a_limit_that_is_set_after_a_direct_call_leaves_less_memory() {
-    let end = scene(&Site::new(), "late_address_limit", "").output().unwrap();
+    let end = scene(&Site::synchronous(), "late_address_limit", "").output().unwrap();
     let lacked_memory = String::from_utf8_lossy(&end.stderr).contains("model");
     assert!(!lacked_memory, "CT13: the library's threads count against the limit");
     assert!(end.status.success(), "{end:?}");
@@ -159,7 +159,7 @@ fn known_bug_ct13_a_limit_that_is_set_after_a_direct_call_leaves_less_memory() {
 /// CT3, CT4, WA6 and WA7.
 #[test]
 fn a_function_that_a_program_replaces_runs_only_on_its_own_threads() {
-    let site = Site::new();
+    let site = Site::synchronous();
     for flags in
         ["-DOWN_MALLOC", "-DOWN_MALLOC -Wl,--hash-style=sysv", "-DOWN_CLOSE", "-DOWN_MEMCPY", "-DOWN_CLOCK"]
     {
@@ -180,7 +180,7 @@ fn a_program_that_has_its_own_mathematical_functions_has_the_direct_path() {
 #[cfg(target_arch = "x86_64")]
 #[should_panic(expected = "WA7: ")]
 fn known_bug_wa7_a_patch_in_libc_runs_only_on_the_programs_own_threads() {
-    let end = scene(&Site::new(), "plain", "-DPATCHED_CLOCK").output().unwrap();
+    let end = scene(&Site::synchronous(), "plain", "-DPATCHED_CLOCK").output().unwrap();
     assert!(end.status.code() != Some(77), "WA7: the program's function ran on a thread of the library's");
     assert!(end.status.success(), "{end:?}");
 }
@@ -188,7 +188,7 @@ fn known_bug_wa7_a_patch_in_libc_runs_only_on_the_programs_own_threads() {
 /// CT6.
 #[test]
 fn a_program_may_be_built_with_a_sanitizer() {
-    let site = Site::new();
+    let site = Site::synchronous();
     for sanitizer in ["thread", "address"] {
         let scene = scene(&site, "plain", &format!("-fsanitize={sanitizer}"));
         // Older sanitizers fail by chance where addresses are as random as newer kernels make them.
@@ -204,7 +204,7 @@ fn a_program_that_only_takes_the_address_of_free_has_the_direct_path() {
 /// CT5.
 #[test]
 fn no_call_takes_the_message_of_dlerror() {
-    succeed(&mut scene(&Site::new(), "loader_message", ""));
+    succeed(&mut scene(&Site::synchronous(), "loader_message", ""));
 }
 
 /// CN12.
@@ -215,7 +215,7 @@ fn a_thread_with_a_tiny_stack_may_make_large_calls() {
 
 #[test]
 fn a_process_that_may_not_copy_descriptors_uses_the_mount() {
-    let site = Site::new();
+    let site = Site::synchronous();
     let scene = scene(&site, "plain", "");
     for call in [libc::SYS_pidfd_getfd, libc::SYS_close_range] {
         let script = format!(r#"exec {} "$@""#, without_call(call, libc::EPERM));
@@ -241,7 +241,7 @@ fn a_program_starts_with_the_signals_and_descriptors_that_it_would_have_without_
 #[test]
 fn a_write_whose_capability_expires_beside_a_lock_ends_through_the_kernel() {
     const LEFT: Duration = Duration::from_secs(8);
-    let site = Site::new();
+    let site = Site::synchronous();
     let (mount, lateness) = late_mount(&site);
     lateness.set_len((LIFETIME - LEFT).as_secs()).unwrap();
     let lock = open(&mount.join("lock"));
@@ -264,7 +264,7 @@ fn a_write_whose_capability_expires_beside_a_lock_ends_through_the_kernel() {
 /// NE9.
 #[test]
 fn calls_go_on_through_the_kernel_when_the_nodes_clock_is_set_back() {
-    let site = Site::new();
+    let site = Site::synchronous();
     let (mount, lateness) = late_mount(&site);
     let set_back = || lateness.set_len(2 * LIFETIME.as_secs()).unwrap();
     cue(scene(&site, "second_write", "").current_dir(mount.join("")), set_back, |_| {});
@@ -272,7 +272,7 @@ fn calls_go_on_through_the_kernel_when_the_nodes_clock_is_set_back() {
 
 #[test]
 fn a_write_that_waits_behind_a_stalled_one_outlasts_a_new_lock_on_the_node() {
-    let site = Site::new();
+    let site = Site::synchronous();
     // Every write needs one of these, and the metadata service needs neither.
     site.cluster.run(&["code", "set", "3+2"]).unwrap();
     let (servers, lock) = ([0, 1].map(Node::Store), open(&site.mount(0).join("lock")));
@@ -288,18 +288,18 @@ fn a_write_that_waits_behind_a_stalled_one_outlasts_a_new_lock_on_the_node() {
 
 #[test]
 fn a_call_moves_no_more_than_the_kernels_would() {
-    succeed(&mut scene(&Site::new(), "huge_read", ""));
+    succeed(&mut scene(&Site::synchronous(), "huge_read", ""));
 }
 
 #[test]
 fn getcwd_needs_no_descriptor() {
-    succeed(&mut scene(&Site::new(), "no_descriptor_left", ""));
+    succeed(&mut scene(&Site::synchronous(), "no_descriptor_left", ""));
 }
 
 /// DI4.
 #[test]
 fn stalled_calls_leave_descriptors_for_new_connections() {
-    let site = Site::with_mount_flags(&["--deadline=60s"]);
+    let site = Site::with_mount_flags(&["--synchronous", "--deadline=60s"]);
     let kill = || site.cluster.kill_all((0..site.cluster.plan().servers).map(Node::Store)).unwrap();
     cue(&mut scene(&site, "many_threads", ""), kill, |next_line| {
         assert_eq!(next_line(), "stalled");

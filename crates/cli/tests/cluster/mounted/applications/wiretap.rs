@@ -7,7 +7,7 @@ use std::net::{Shutdown, TcpListener, TcpStream};
 use std::sync::{Arc, Mutex};
 use std::thread;
 
-use harness::{Cluster, Network, Node, Plan};
+use harness::{Cluster, Network, Node};
 use tempfile::TempDir;
 
 use super::super::succeed;
@@ -69,7 +69,8 @@ fn overhear(mut from: TcpStream, mut to: TcpStream, heard: Heard) {
 
 /// Writes a file through a mount and another around it, reads them back, and says which secrets were seen.
 fn overheard(encrypts_data: bool) -> [bool; 3] {
-    let (cluster, heard) = (Cluster::scratch(BINARY, Plan::servers(5).mounts(2)).unwrap(), Heard::default());
+    let (cluster, heard) =
+        (Cluster::scratch(BINARY, crate::mounted::plan(&["--synchronous"])).unwrap(), Heard::default());
     fs::write(cluster.key_file(), key(&cluster).with_data_encryption(encrypts_data).to_hex()).unwrap();
     let wiretap = Wiretap::before(&cluster, &heard);
     let site = Site { cluster: cluster.on_network(wiretap).unwrap(), workshop: TempDir::new().unwrap() };

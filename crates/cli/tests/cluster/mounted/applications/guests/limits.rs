@@ -228,7 +228,7 @@ fn runtime() -> tokio::runtime::Runtime {
 
 #[tokio::test]
 async fn a_users_unfinished_records_in_a_group_are_bounded_and_named_and_hold_back_nobody_else() {
-    let site = Site::new();
+    let site = Site::synchronous();
     let mut attacker = User::new(&site, ATTACKER, "pile", Right::Write);
     attacker.spill();
     let (taken, refused) = attacker.pile(Seat(0), attacker.chunks().take(PILE_LIMIT + 500)).await;
@@ -241,7 +241,7 @@ async fn a_users_unfinished_records_in_a_group_are_bounded_and_named_and_hold_ba
 
 #[tokio::test]
 async fn a_pile_on_one_byte_is_bounded_whoever_adds_to_it_and_goes_after_a_restart() {
-    let site = Site::new();
+    let site = Site::synchronous();
     let [one, other] = [ATTACKER, ATTACKER + 2].map(|uid| User::new(&site, uid, "pile", Right::Write));
     assert_eq!(other.pile(Seat(0), std::iter::repeat_n(0, 1000)).await, (1000, 0));
     assert_eq!(one.pile(Seat(0), std::iter::repeat_n(0, PILE_LIMIT)).await, (PILE_LIMIT - 999, 999));
@@ -259,7 +259,7 @@ async fn a_pile_on_one_byte_is_bounded_whoever_adds_to_it_and_goes_after_a_resta
 
 #[tokio::test]
 async fn a_write_through_a_mount_waits_at_its_users_limit_and_then_succeeds() {
-    let site = Site::new();
+    let site = Site::synchronous();
     let mut user = User::new(&site, ATTACKER, "pile", Right::Write);
     user.spill();
     // With two members refusing, no write can complete. Two of four cannot make a record complete either.
@@ -387,7 +387,7 @@ async fn a_user_with_many_connections_gets_no_more_of_a_server_than_a_user_with_
 
 async fn calls_served_on_many_connections_and_on_one() -> [usize; 2] {
     const COUNTED: usize = 4000;
-    let site = Site::new();
+    let site = Site::synchronous();
     let many = reader_of_pile(&site, ATTACKER, None).await;
     let one = reader_of_pile(&site, VICTIM, Some(many.0.group.member(many.1).server)).await;
 
@@ -410,7 +410,7 @@ async fn calls_served_on_many_connections_and_on_one() -> [usize; 2] {
 
 #[test]
 fn a_user_who_keeps_abandoning_records_cannot_keep_fencing_a_group_nor_block_a_drain() {
-    let (site, runtime) = (Site::new(), runtime());
+    let (site, runtime) = (Site::synchronous(), runtime());
     let _entered = runtime.enter();
     let mut attacker = User::new(&site, ATTACKER, "bait", Right::Write);
     let (file, drained) = (attacker.id(), attacker.group.member(Seat(3)).server);
@@ -474,7 +474,7 @@ fn during<F>(
 
 #[test]
 fn a_guest_who_keeps_withholding_a_members_fragments_is_named_and_cannot_block_a_drain() {
-    let (site, runtime) = (Site::new(), runtime());
+    let (site, runtime) = (Site::synchronous(), runtime());
     let _entered = runtime.enter();
     let mut attacker = User::new(&site, ATTACKER, "bait", Right::Write);
     let (path, bytes) = (site.mount(1).join("checkpoint"), noise(24 << 20));
@@ -499,7 +499,7 @@ fn a_guest_who_keeps_withholding_a_members_fragments_is_named_and_cannot_block_a
 
 #[test]
 fn a_guest_who_covers_each_abandoned_record_in_time_cannot_block_a_drain() {
-    let (site, runtime) = (Site::new(), runtime());
+    let (site, runtime) = (Site::synchronous(), runtime());
     let _entered = runtime.enter();
     let mut attacker = User::new(&site, ATTACKER, "bait", Right::Write);
     let (drained, (started, has_started)) =
@@ -525,7 +525,7 @@ fn a_guest_who_covers_each_abandoned_record_in_time_cannot_block_a_drain() {
 
 #[tokio::test]
 async fn a_guest_can_store_nothing_that_its_files_size_would_not_show() {
-    let site = Site::new();
+    let site = Site::synchronous();
     let mut guest = User::new(&site, ATTACKER, "stray", Right::Write);
     let chunk = guest.layout.chunk;
     let twists: [&dyn Fn(&mut Header); 5] = [
@@ -557,7 +557,7 @@ async fn a_guest_can_store_nothing_that_its_files_size_would_not_show() {
 
 #[tokio::test]
 async fn records_that_disagree_spoil_only_their_own_file_and_fsck_names_it() {
-    let site = Site::new();
+    let site = Site::synchronous();
     let guest = User::new(&site, ATTACKER, "twins", Right::Write);
     let header = guest.header(0, |_| {});
     // A birthday search finds two headers whose digests share 64 bits. That must not be enough.
@@ -581,7 +581,7 @@ async fn records_that_disagree_spoil_only_their_own_file_and_fsck_names_it() {
 
 #[test]
 fn top_names_the_user_and_the_file_behind_calls_through_a_mount() {
-    let (site, runtime) = (Site::new(), runtime());
+    let (site, runtime) = (Site::synchronous(), runtime());
     let _entered = runtime.enter();
     let reader = User::new(&site, ATTACKER, "input", Right::Read);
     reader.file.write_all_at(b"data", 0).unwrap();
@@ -616,7 +616,7 @@ fn top_names_the_user_and_the_file_behind_calls_through_a_mount() {
 /// S4.
 #[test]
 fn only_root_and_a_files_only_owner_may_fetch_its_records() {
-    let (site, runtime) = (Site::new(), runtime());
+    let (site, runtime) = (Site::synchronous(), runtime());
     let _entered = runtime.enter();
     // It stays open, so that later opens on this mount share its hold.
     let _owner = User::new(&site, VICTIM, "report", Right::Read);
@@ -639,7 +639,7 @@ fn only_root_and_a_files_only_owner_may_fetch_its_records() {
 /// S5.
 #[tokio::test]
 async fn lookups_that_wait_for_room_take_a_bounded_part_of_a_servers_memory() {
-    let site = Site::new();
+    let site = Site::synchronous();
     let user = User::new(&site, ATTACKER, "pile", Right::Read);
     // On the other seats the fragments are empty, and the answers have no blocks.
     let stripe = user.header(0, |_| {}).stripe;
@@ -650,7 +650,7 @@ async fn lookups_that_wait_for_room_take_a_bounded_part_of_a_servers_memory() {
 
 #[tokio::test]
 async fn so_do_lookups_that_list_unwritten_ranges() {
-    let site = Site::new();
+    let site = Site::synchronous();
     let user = User::new(&site, ATTACKER, "pile", Right::Read);
     // An answer with blocks in it waits for room.
     let stripe = user.header(0, |_| {}).stripe;
