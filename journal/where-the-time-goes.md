@@ -13,6 +13,8 @@ Earlier tables: [`651906b3`](where-the-time-goes-651906b3.md), 81 s and 2.6 time
 5. With shared confirmations, batched commits and shared writers, what does the leader spend its time on at that fan-in? The mounts make the load, so 32 servers and clients of 2 cores will do.
 6. With claims and spare seats whole, where does the time go at full size: healthy, in small calls, overwriting, beside eight slow or dead servers, and during a rebuild? Is the default any slower than `651906b3`? Every byte is to be read back.
 7. On the machines of question 3 again, what do the opens take now, and is write-behind still slower than synchronous writes for slabs of 16 MiB?
+8. Five causes of that slowness were found by counts on one machine, and fixed. On the same fan-in, is write-behind now as fast as synchronous writes and as `651906b3`, in turn? What do opens and truncates take?
+   The counts cannot show whether the servers' queues still collapse, which took 1,024 mounts.
 
 Three figures are half, 90% and all of the machines. The machines are virtual, their network is a tunnel that uses their cores, and they differ from day to day. Every row is one run.
 
