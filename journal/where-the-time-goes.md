@@ -15,6 +15,8 @@ Earlier tables: [`651906b3`](where-the-time-goes-651906b3.md), 81 s and 2.6 time
 7. On the machines of question 3 again, what do the opens take now, and is write-behind still slower than synchronous writes for slabs of 16 MiB?
 8. Five causes of that slowness were found by counts on one machine, and fixed. On the same fan-in, is write-behind now as fast as synchronous writes and as `651906b3`, in turn? What do opens and truncates take?
    The counts cannot show whether the servers' queues still collapse, which took 1,024 mounts.
+9. At the reference size, which of six variants of read-ahead and of the question for the time brings the restart nearest its limit? Do wide claims mend the checkpoint beside eight dead servers, and does `explain` name eight slow ones?
+   The wait for the time comes from queues and starved cores that one machine does not have.
 
 Three figures are half, 90% and all of the machines. The machines are virtual, their network is a tunnel that uses their cores, and they differ from day to day. Every row is one run.
 
