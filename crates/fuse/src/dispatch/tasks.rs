@@ -254,7 +254,9 @@ impl Dispatcher {
         write.seen = (placement == Placement::Undecided).then(Arc::default);
         write.try_admit();
         let claimed = (end.is_some() && write.file.claims.ends_at(offset)).then(|| Box::new(write.clone()));
-        let buffered = if claimed.is_some() { Ok(false) } else { self.volume.try_buffer(&write, bytes) };
+        // An evicted mount buffers nothing. Its writes take the slow path, which gives them the error of all its other calls.
+        let may_buffer = claimed.is_none() && self.volume.client.identity().check().is_ok();
+        let buffered = if may_buffer { self.volume.try_buffer(&write, bytes) } else { Ok(false) };
         if matches!(buffered, Ok(true)) {
             write.note_buffered();
         }

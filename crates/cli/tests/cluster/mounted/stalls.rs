@@ -234,6 +234,13 @@ fn overfill(cluster: &Cluster, path: &Path, meanwhile: impl FnOnce()) -> Vec<Opt
     })
 }
 
+/// A file whose `fsync` has nothing to wait for. That of one which this node has not written would ask for other nodes' claims.
+fn idle_file(mount: &OddMount) -> File {
+    let file = open(&mount.join("idle"));
+    file.write_all_at(b"first", 0).unwrap();
+    file
+}
+
 /// An `fsync` with nothing to wait for is answered as soon as the mount reads it. If it never is, this ends the wait.
 fn is_answering(mount: &OddMount, idle: &File) -> bool {
     let idle = idle.try_clone().unwrap();
@@ -249,7 +256,7 @@ fn is_answering(mount: &OddMount, idle: &File) -> bool {
 fn a_mount_whose_tmpdir_is_on_itself_outlasts_a_stall() {
     let cluster = launch(&[]);
     let mount = OddMount::start(&cluster, r#"TMPDIR="$1" exec "$2" mount --synchronous "$1""#);
-    let (idle, mut was_answering) = (open(&mount.join("idle")), false);
+    let (idle, mut was_answering) = (idle_file(&mount), false);
     let failures = overfill(&cluster, &mount.join("file"), || was_answering = is_answering(&mount, &idle));
     assert!(was_answering && failures.iter().all(Option::is_none), "{failures:?}");
 }
@@ -262,7 +269,7 @@ fn as_root_stuck_writes_that_find_the_tmpdir_full_hold_up_no_other_call() {
         &cluster,
         &format!(r#"TMPDIR={} exec "$2" mount --synchronous "$1""#, small.path().display()),
     );
-    let (idle, mut was_answering) = (open(&mount.join("idle")), false);
+    let (idle, mut was_answering) = (idle_file(&mount), false);
     let failures = overfill(&cluster, &mount.join("file"), || was_answering = is_answering(&mount, &idle));
     fuse::unmount(small.path()).unwrap();
     assert!(was_answering && failures.iter().flatten().all(|&errno| errno == libc::ENOBUFS), "{failures:?}");

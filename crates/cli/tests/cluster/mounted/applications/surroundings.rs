@@ -51,7 +51,7 @@ fn late_mount(site: &Site) -> (OddMount, File) {
     let clock = site.build("cc -shared -fPIC -o clock.so $1/late_clock.c").with_file_name("clock.so");
     let lateness = clock.with_file_name("lateness");
     let variables = format!("LATENESS='{}' LD_PRELOAD='{}'", lateness.display(), clock.display());
-    let script = format!(r#"{variables} exec "$2" mount --deadline 60s "$1""#);
+    let script = format!(r#"{variables} exec "$2" mount --synchronous --deadline 60s "$1""#);
     (OddMount::start(&site.cluster, &script), open(&lateness))
 }
 
