@@ -352,3 +352,19 @@ No second reader has checked these yet.
 | Tests in `permits.rs`, `lost_buffers.rs`, `takeovers.rs`, `rollbacks.rs`, `mpi.rs` and CT11's scene that ran with `--disjoint`, or with and without it | They run without it. Where a write could be accepted and then lost only under `--disjoint`, it must now be refused. | Likewise. |
 | Four tests in `dead_writers.rs` and one in `scenarios/times.rs`, of a buffer that its process left behind | They make the same conditional write through `Liveness::if_vacant`, with the same faults and verdicts. | Write-back of mappings still uses that path. |
 | The checker of buffered writes, in the simulator and in `soak` | Write-only descriptors have lost their leeway. | Stricter. |
+
+## When write-behind became the default
+
+All 842 tests on real processes were first run on the new defaults, unchanged. 56 failed, and each was looked at as follows.
+
+| Tests | Why they failed | Now |
+|---|---|---|
+| Three trials that kill their mounts | Unsynced bytes gave `EIO`, as the new promise allows. | Every trial, scene and run of the first promise check has synchronous files. Many that passed would have passed idly: "a returned write survives the loss of a server" shows nothing if the write is still in the mount. |
+| The scrubber's | It counts flipped bytes as damaged fragments. We suppose that two fell in one large fragment. | Synchronous, as a trial |
+| About forty of `stripeline run`'s direct path | `run` leaves plain writes to a mount that writes behind. | Their mounts are synchronous. MPI-IO and Fortran also run on the defaults. |
+| Five on a mount's memory and parked writes | The budget is larger. And they used the `fsync` of an unwritten file as a ping, which now asks the servers for claims. | Synchronous, and the file is written first. The stall of 290 ranks runs both ways. |
+| The growth from 12 servers to 24 | Spare seats add a second code, with its own groups. | It turns them off. |
+| An evicted mount's write | **A bug:** the attempt to buffer came before the check for eviction, and gave `EIO` for `ESHUTDOWN`. | Fixed |
+| Two scenes, at a load of over 200 | They ran out of time. | Unchanged |
+
+One trial runs on the defaults, with the strict judge, beside three frozen servers. Two weaker tests are mended. FC1's scene unmounts its writer before the backup, and no longer repeats `migrate`. `fortran_direct_access_is_right` counts writes apart from reads.
