@@ -43,6 +43,36 @@ The rules that name a cause run in the command. The leader only joins and thins 
 - **We counted a fragment's time when it was answered.** A disk with syncs of a second then answered nothing before the close, and was not named at all. The time now counts as it passes.
 - **We charged a slow server only with the time in writes and syncs.** Beside a link of 40 Mbit/s the last node spent 1.4 s of 2.3 in its open, and `slow open` came first. Opens ask the servers too.
 - **We ignored the time after a node's last write,** so that a barrier before the close would blame nobody. A program that kept its file open for 2 s was then told that its open of 50 ms was the cause. That time now counts for the last node.
+- **We ranked causes by the last node's time alone.** On 1,024 mounts the last was 9.8 s behind the median, and starved for 12.9 s against 4.6. But it had spent 29 s on its bytes, as all had, so `network` came first. A cause that covers half of a straggler's lag now comes before that.
+- **We called every write that no stream took "not sequential".** In that run a third of the bytes were, though each rank wrote 16 MiB in order. Those now have a reason of their own.
+
+## What it costs
+
+All from builds with little optimisation, on three shared cores. The shares are of the mount's CPU, by `perf`, and include every look at the clock, also those that were there before. No run was timed against a build without it.
+
+| | |
+|---|---|
+| 2,000 files of 3 kB | 0.6% in this code, and 0.8% in the clock |
+| 60,000 writes of 8 KiB | 0.5%, and 1.0% |
+| The leader files the reports of 1,024 mounts | 4.5 ms in all, and 6.5 at worst in 100 checkpoints |
+| A search of one user's 100 such checkpoints | 4 ms |
+| A search of everything, with the memory full | 96 ms. So searches run on another thread, one at a time, and reports do not wait for them. |
+
+## Staged causes
+
+Four mounts and eight servers on one machine wrote 128 MiB, in 0.47 s when healthy. Each row is one run, before the changes above.
+
+| fault | s | named first |
+|---|--:|---|
+| One mount is stopped for 95% of the time | 4.5 | `starved_client` |
+| It has a low priority, on a core with three busy loops | 1.8 | `starved_client` |
+| One server's syncs take 150 ms | 1.2 | `slow_disk` |
+| One server's link has 40 Mbit/s | 2.3 | `slow_open`, and then `slow_link` |
+| Calls of 480 bytes, 37 MiB in all | 1.5 | `tiny_calls` |
+| Each rank holds `flock` while it writes | 0.53 | `lock` |
+| The leader is stopped for 2 s | 2.2 | `slow_open` |
+| The file is overwritten; it has `O_SYNC` | 0.59; 0.62 | `synchronous`, with the right reason |
+| The ranks sleep between calls | 1.8 | `program` |
 
 ## The status page
 

@@ -17,7 +17,7 @@ use protocol::timelines::{Checkpoint, ListCheckpoints, Reported, Timeline};
 use protocol::{ClientId, FileId, Timestamp};
 
 const KEPT_FOR: Duration = Duration::from_secs(7 * 24 * 3600);
-/// A timeline takes about 700 bytes, so all of them take at most about 100 MiB.
+/// A timeline takes under 1 KiB with its entry and its servers, so all of them take under 128 MiB.
 const TIMELINES_MAX: usize = 1 << 17;
 const USERS_TIMELINES_MAX: usize = 1 << 15;
 /// So many minor checkpoints outlast a user's older real ones.

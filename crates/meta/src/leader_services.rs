@@ -137,7 +137,7 @@ impl LeaderServices {
             Request::Service(ServiceRequest::ListJobs(_)) => Ok(wire::encode(&self.mounts.jobs())),
             Request::Service(ServiceRequest::ListCheckpoints(query)) => {
                 self.count("ListCheckpoints");
-                Ok(wire::encode(&Box::pin(self.mounts.checkpoints(&query)).await?))
+                Ok(wire::encode(&Box::pin(self.mounts.checkpoints(query)).await?))
             }
             Request::Service(ServiceRequest::Evict(call)) => {
                 self.namespace.wait().await;

@@ -63,15 +63,17 @@ pub enum Synchronous {
     Mapped,
     /// The mount or the file's directory is set to be synchronous.
     Setting,
-    /// It was no part of a long sequential run.
+    /// It did not begin where its descriptor's last write had ended.
     Scattered,
+    /// It did, or was the first, but no stream was ready for it.
+    StreamStart,
     /// It went around the mount, under `stripeline run`. The mount knows its size, but not its time.
     Bypassed,
 }
 
 impl Synchronous {
     /// In the order of [`Writes::synchronous`].
-    pub const ALL: [Self; 8] = [
+    pub const ALL: [Self; 9] = [
         Self::Overwrite,
         Self::SyncFlag,
         Self::DirectFlag,
@@ -79,6 +81,7 @@ impl Synchronous {
         Self::Mapped,
         Self::Setting,
         Self::Scattered,
+        Self::StreamStart,
         Self::Bypassed,
     ];
 }

@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 use protocol::namespace::Term;
 use protocol::timelines::{MAX_TIMELINES_REPORTED, Reported};
 
-/// A week of checkpoints that are 20 minutes apart, in about 300 KiB.
+/// A week of checkpoints that are 20 minutes apart, in about 400 KiB.
 const KEPT_MAX: usize = 512;
 
 #[derive(Default)]

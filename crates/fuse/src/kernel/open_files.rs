@@ -54,6 +54,8 @@ pub(crate) struct OpenFile {
     is_truncating: AtomicBool,
     /// The thread that last wrote through it, or zero.
     last_writer: Arc<AtomicU32>,
+    /// Where its last write ended, or zero.
+    pub last_end: AtomicU64,
 }
 
 /// The kernel locks an inode for each `fsync`, and while one waits for that lock. The other ranks' writes then wait where the mount
@@ -103,6 +105,7 @@ impl OpenFile {
             appends: AtomicBool::new(false),
             is_truncating: AtomicBool::new(false),
             last_writer,
+            last_end: AtomicU64::new(0),
         }
     }
 

@@ -77,6 +77,7 @@ impl Write {
     /// Begins to time it for `stripeline explain`.
     pub(crate) fn time(&self, placement: Placement) -> Option<TimedWrite> {
         let timed = self.file.recording.clone()?.begin(Activity::Write);
+        let last_end = self.file.last_end.swap(self.offset.saturating_add(self.length as u64), Relaxed);
         let reason = match () {
             () if self.may_buffer() => None,
             () if self.is_of_mapped_pages() => Some(Synchronous::Mapped),
@@ -86,6 +87,7 @@ impl Write {
                 Some(Synchronous::Append)
             }
             () if !self.may_stream() => Some(Synchronous::Setting),
+            () if [0, self.offset].contains(&last_end) => Some(Synchronous::StreamStart),
             () => Some(Synchronous::Scattered),
         };
         Some(TimedWrite { timed, length: self.length as u64, reason, is_buffered: self.is_buffered.clone() })

@@ -13,7 +13,7 @@ use std::time::{Duration, Instant};
 use client::Servers;
 use parking_lot::{Mutex, RwLock};
 use protocol::FileId;
-use protocol::timelines::{Activity, Calls, Reported, Synchronous, Timeline};
+use protocol::timelines::{Activity, Calls, MINOR_BYTES, Reported, Synchronous, Timeline};
 
 use self::conditions::{Baseline, Conditions};
 use self::recorder::Recorder;
@@ -136,8 +136,9 @@ impl Timelines {
         let own = finished.entry(uid).or_default();
         let most = if new.timeline.is_minor() { MINOR_FILES_NAMED_MAX } else { FILES_NAMED_MAX };
         // A program that opens a file for each line is one timeline.
+        let is_small = |timeline: &Timeline| timeline.writes.total().bytes < MINOR_BYTES;
         let is_continued =
-            |old: &Finished| old.file == new.file && old.timeline.is_minor() && new.timeline.is_minor();
+            |old: &Finished| old.file == new.file && is_small(&old.timeline) && is_small(&new.timeline);
         let place = own.iter().position(is_continued).or_else(|| {
             new.file = new.file.filter(|_| own.len() < most);
             own.iter().position(|old| old.file.is_none() && new.file.is_none())

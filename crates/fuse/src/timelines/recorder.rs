@@ -62,9 +62,12 @@ impl Recorder {
         let stamp = |then: Instant| Timestamp(clock.0.saturating_sub((now - then).as_nanos() as u64));
         let mut writes = self.writes.clone();
         // A write that finds no stream cannot tell why. Only the servers' answers show that it was an overwrite.
-        let overwritten = self.overwritten.min(writes.synchronous[Synchronous::Scattered as usize]);
-        writes.synchronous[Synchronous::Scattered as usize] -= overwritten;
-        writes.synchronous[Synchronous::Overwrite as usize] += overwritten;
+        for reason in [Synchronous::StreamStart, Synchronous::Scattered] {
+            let left = self.overwritten - writes.synchronous[Synchronous::Overwrite as usize];
+            let moved = left.min(writes.synchronous[reason as usize]);
+            writes.synchronous[reason as usize] -= moved;
+            writes.synchronous[Synchronous::Overwrite as usize] += moved;
+        }
         Timeline {
             began: stamp(self.began),
             opened: stamp(self.opened),

@@ -2,6 +2,7 @@
 //! [`protocol::mounts`] has the rules.
 
 use std::cmp::Reverse;
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -13,7 +14,7 @@ use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use protocol::mounts::{Eviction, EvictionStep, Introduce, JobLoad, MountReport, MountStatus, Transfers};
 use protocol::namespace::LeaseId;
-use protocol::timelines::{Checkpoint, ListCheckpoints};
+use protocol::timelines::{Checkpoint, ListCheckpoints, Reported};
 use protocol::{ClientId, Timestamp};
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, timeout};
@@ -34,8 +35,10 @@ const MAX_JOBS_LISTED: usize = 4096;
 const EVICT_HOLD: Duration = Duration::from_millis(500);
 const POLL: Duration = Duration::from_millis(50);
 /// After a search of the checkpoints, the next waits this many times as long as that one took. So users who ask in a loop get
-/// only a twentieth of a core.
+/// about a twentieth of a core.
 const SEARCH_REST_FACTOR: u32 = 19;
+/// A search that a stall of the machine has drawn out must not keep the next one waiting for long.
+const SEARCH_REST_MAX: Duration = Duration::from_secs(1);
 
 pub struct Mounts {
     leader: Leader,
@@ -43,7 +46,10 @@ pub struct Mounts {
     /// Every mount that is listed or evicted. It is taken before the tables, never after.
     known: Mutex<BTreeMap<ClientId, Known>>,
     eviction_due: Notify,
+    /// A search can hold this for tens of milliseconds, on a thread of its own. So nothing else waits for it.
     checkpoints: Mutex<Checkpoints>,
+    /// The timelines that have come meanwhile.
+    unfiled: Mutex<Vec<(ClientId, Reported)>>,
     /// When the next search of those may begin.
     next_search: tokio::sync::Mutex<Instant>,
 }
@@ -71,6 +77,7 @@ impl Mounts {
             known: Mutex::new(known),
             eviction_due: Notify::new(),
             checkpoints: Mutex::default(),
+            unfiled: Mutex::default(),
             next_search: Instant::now().into(),
         }))
     }
@@ -105,23 +112,36 @@ impl Mounts {
             timelines.retain(|timeline| timeline.serial > known.last_timeline);
             known.last_timeline = timelines.last().map_or(known.last_timeline, |last| last.serial);
         }
-        timelines.into_iter().for_each(|timeline| self.checkpoints.lock().note(id, timeline));
+        self.unfiled.lock().extend(timelines.into_iter().map(|timeline| (id, timeline)));
+        if let Some(mut checkpoints) = self.checkpoints.try_lock() {
+            self.file_timelines(&mut checkpoints);
+        }
     }
 
-    pub async fn checkpoints(&self, query: &ListCheckpoints) -> Result<Vec<Checkpoint>, NotLeader> {
+    fn file_timelines(&self, checkpoints: &mut Checkpoints) {
+        let unfiled = std::mem::take(&mut *self.unfiled.lock());
+        unfiled.into_iter().for_each(|(id, timeline)| checkpoints.note(id, timeline));
+    }
+
+    pub async fn checkpoints(self: &Arc<Self>, query: ListCheckpoints) -> Result<Vec<Checkpoint>, NotLeader> {
         let mut next_search = self.next_search.lock().await;
         tokio::time::sleep_until(*next_search).await;
-        let began = Instant::now();
-        let mut listed = self.checkpoints.lock().list(query);
+        let (began, this) = (Instant::now(), self.clone());
+        let search = move || {
+            let mut checkpoints = this.checkpoints.lock();
+            this.file_timelines(&mut checkpoints);
+            checkpoints.list(&query)
+        };
+        let mut listed = self.leader.host().unblock(search).await;
         let mut hosts = BTreeMap::new();
         for node in listed.iter_mut().flat_map(|checkpoint| &mut checkpoint.nodes) {
-            if !hosts.contains_key(&node.mount) {
+            if let Entry::Vacant(entry) = hosts.entry(node.mount) {
                 let mount = self.leader.peek(|tables| mounts::get(tables, node.mount))?;
-                hosts.insert(node.mount, mount.map(|mount| mount.name.host).unwrap_or_default());
+                entry.insert(mount.map(|mount| mount.name.host).unwrap_or_default());
             }
             node.host = hosts[&node.mount].clone();
         }
-        *next_search = Instant::now() + began.elapsed() * SEARCH_REST_FACTOR;
+        *next_search = Instant::now() + SEARCH_REST_MAX.min(began.elapsed() * SEARCH_REST_FACTOR);
         Ok(listed)
     }
 
@@ -218,7 +238,9 @@ impl Mounts {
                 }
             }
             self.forget_unlisted()?;
-            self.checkpoints.lock().forget_old(self.leader.now());
+            if let Some(mut checkpoints) = self.checkpoints.try_lock() {
+                checkpoints.forget_old(self.leader.now());
+            }
             tokio::select! {
                 biased;
                 Some(completed) = completions.next() => completed?,

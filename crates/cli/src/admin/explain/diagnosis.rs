@@ -63,7 +63,7 @@ pub struct Finding {
 }
 
 pub struct Diagnosis<'a> {
-    /// The last node's, the most costly first. There is always one, unless the checkpoint has no nodes.
+    /// The last node's, the main one first. There is always one, unless the checkpoint has no nodes.
     pub findings: Vec<Finding>,
     /// The last first, each with its main cause.
     pub stragglers: Vec<(&'a NodeTimeline, Finding)>,
@@ -77,6 +77,14 @@ struct Usual {
     transit: Duration,
 }
 
+impl Usual {
+    /// How much later a node was done, if it is a straggler.
+    fn lag_of(&self, node: &NodeTimeline, checkpoint: &Checkpoint) -> Option<Duration> {
+        let lag = node.timeline.done().since(checkpoint.began).saturating_sub(self.done);
+        (lag > checkpoint.took().mul_f64(STRAGGLER_LAG)).then_some(lag)
+    }
+}
+
 pub fn diagnose(checkpoint: &Checkpoint) -> Diagnosis<'_> {
     let timelines = || checkpoint.nodes.iter().map(|node| &node.timeline);
     let usual = Usual {
@@ -86,9 +94,7 @@ pub fn diagnose(checkpoint: &Checkpoint) -> Diagnosis<'_> {
         transit: median(timelines().map(|it| transit(&it.usual_server))),
     };
     let examine = |node| Case { node, checkpoint, usual: &usual }.findings();
-    let is_straggler = |node: &&NodeTimeline| {
-        node.timeline.done().since(checkpoint.began) > usual.done + checkpoint.took().mul_f64(STRAGGLER_LAG)
-    };
+    let is_straggler = |node: &&NodeTimeline| usual.lag_of(node, checkpoint).is_some();
     let stragglers = checkpoint.nodes.iter().rev().take(STRAGGLERS_MAX).take_while(is_straggler);
     Diagnosis {
         findings: checkpoint.nodes.last().map(examine).unwrap_or_default(),
@@ -147,6 +153,10 @@ pub fn describe(reason: Synchronous) -> (&'static str, &'static str) {
             "were not part of a long sequential run",
             "Have each rank write long runs in order, for example with collective MPI-IO.",
         ),
+        Synchronous::StreamStart => (
+            "were in order, but came before the mount had reserved their range",
+            "The first writes of each run wait, so give each rank one long run, or write from fewer ranks.",
+        ),
         Synchronous::Bypassed => (
             "went around the mount, under `stripeline run`",
             "Run the program without `stripeline run` to have its calls timed.",
@@ -185,6 +195,14 @@ impl Case<'_> {
         specific.append(&mut all);
         specific.sort_by_key(|it| Reverse(it.cost));
         specific.truncate(specific.iter().filter(|it| it.cost >= named).count().max(1));
+        // All nodes spend time on their bytes. So a cause that explains why this one was later than the rest comes before that.
+        let lag = self.usual.lag_of(self.node, self.checkpoint);
+        if let ([first, second, ..], Some(lag)) = (&mut specific[..], lag)
+            && matches!(first.cause, Cause::Disks | Cause::Network)
+            && second.cost >= lag / 2
+        {
+            std::mem::swap(first, second);
+        }
         specific
     }
 
@@ -324,7 +342,7 @@ impl Case<'_> {
             self.name()
         );
         // Every stream begins with a write or two that wait, and a small file has no others.
-        let is_avoidable = most > 0 && (reason != Synchronous::Scattered || writes.total().count > 4);
+        let is_avoidable = most > 0 && (reason != Synchronous::StreamStart || writes.total().count > 4);
         is_avoidable.then(|| finding(Cause::Synchronous, in_writes.mul_f64(share), evidence, advice))
     }
 
@@ -393,15 +411,16 @@ impl Case<'_> {
 
     fn throughput(&self) -> Finding {
         let usual = &self.timeline().usual_server;
-        let evidence = match usual.count {
-            0 => "No single cause stood out.".to_owned(),
-            _ => format!(
-                "No single cause stood out. A fragment took {}: {} on the way, and {} waiting for the disk.",
-                time(usual.round_trip),
-                time(transit(usual)),
-                time(usual.on_disk)
-            ),
-        };
+        let mut evidence = format!(
+            "{} spent {} storing its bytes, and no server stood out.",
+            self.name(),
+            time(self.time_on_bytes())
+        );
+        if usual.count > 0 {
+            let [all, way, disk] = [usual.round_trip, transit(usual), usual.on_disk].map(time);
+            evidence +=
+                &format!(" A fragment took {all}: {way} on the way, and {disk} waiting for the disk.");
+        }
         let (cause, limit) = match usual.on_disk > transit(usual) {
             true => (Cause::Disks, "the servers' disks"),
             false => (Cause::Network, "the network and the machines at its ends"),
@@ -484,6 +503,11 @@ mod tests {
             it.waited[Activity::Write as usize] = 8 * SECOND;
         };
         assert_eq!(causes(starve), [Cause::StarvedClient]);
+    }
+
+    #[test]
+    fn what_made_a_node_late_comes_before_what_all_nodes_waited_for() {
+        assert_eq!(causes(|it| it.starved = 6 * SECOND), [Cause::StarvedClient, Cause::Network]);
     }
 
     #[test]

@@ -4,7 +4,7 @@ mod diagnosis;
 pub mod json;
 mod text;
 
-use std::collections::BTreeMap;
+use std::collections::btree_map::{BTreeMap, Entry};
 use std::ffi::OsString;
 use std::os::unix::ffi::OsStrExt;
 use std::path::PathBuf;
@@ -100,13 +100,13 @@ impl Explain {
         let listed = vantage.call_service(query).await?;
         if listed.is_empty() {
             bail!(
-                "no such checkpoint is known; `explain` knows the files that you wrote and closed through a mount in the last week"
+                "no such checkpoint is known; `explain` knows the files that you wrote and closed through a mount in the last week, but sums up those that came many at a time: give a directory to see them"
             );
         }
         let (top, mut paths) = (vantage.top(), BTreeMap::new());
         for file in listed.iter().filter_map(|checkpoint| checkpoint.file) {
-            if !paths.contains_key(&file) {
-                paths.insert(file, path_of(&top, file).await?);
+            if let Entry::Vacant(entry) = paths.entry(file) {
+                entry.insert(path_of(&top, file).await?);
             }
         }
         let with_path = |it: Checkpoint| {

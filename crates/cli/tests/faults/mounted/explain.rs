@@ -75,7 +75,7 @@ fn assert_last_is(cluster: &Cluster, checkpoint: &Value, mount: usize) -> Result
 
 #[test]
 fn a_starved_mount_is_named_and_a_new_leader_still_knows_of_it() -> Result<()> {
-    let trial = Trial::idle(binary(), plan(&[PATIENT]), PLAIN)?;
+    let trial = Trial::writing_behind(binary(), plan(&[PATIENT]), PLAIN)?;
     let cluster = &trial.cluster;
     checkpoint(cluster, 0, |rank, file| {
         let bytes = vec![7; CALL];
@@ -104,7 +104,7 @@ fn a_starved_mount_is_named_and_a_new_leader_still_knows_of_it() -> Result<()> {
 #[test]
 fn a_slow_disk_is_named() -> Result<()> {
     let drives = BadDrives::new()?;
-    let trial = Trial::idle(&drives.binary(), plan(&[PATIENT]), PLAIN)?;
+    let trial = Trial::writing_behind(&drives.binary(), plan(&[PATIENT]), PLAIN)?;
     let victim = voters_and_others(&trial)?.1[0];
     drives.slow_syncs(trial.cluster.pid(victim).context("it is not running")?)?;
     // Writes go around the slow disk, so they must go on until it has surely answered some of them.
@@ -123,7 +123,7 @@ fn a_slow_disk_is_named() -> Result<()> {
 
 #[test]
 fn a_slow_link_is_named_at_a_server_and_at_a_client_as_root() -> Result<()> {
-    let trial = Trial::idle(binary(), plan(&[PATIENT]), LINKS)?;
+    let trial = Trial::writing_behind(binary(), plan(&[PATIENT]), LINKS)?;
     let (cluster, victim) = (&trial.cluster, voters_and_others(&trial)?.1[0]);
     trial.wiring().throttle(Node::Mount(1), 20)?;
     checkpoint(cluster, 0, slab)?;
@@ -141,7 +141,7 @@ fn a_slow_link_is_named_at_a_server_and_at_a_client_as_root() -> Result<()> {
 
 #[test]
 fn tiny_calls_are_named() -> Result<()> {
-    let trial = Trial::idle(binary(), plan(&[PATIENT]), PLAIN)?;
+    let trial = Trial::writing_behind(binary(), plan(&[PATIENT]), PLAIN)?;
     checkpoint(&trial.cluster, libc::O_DSYNC, |rank, file| write_slab(file, rank, 480, 500))?;
     let explained = explained(&trial.cluster, 1, 2)?;
     let evidence = &finding(&explained, "tiny_calls")?["evidence"];
@@ -151,7 +151,7 @@ fn tiny_calls_are_named() -> Result<()> {
 
 #[test]
 fn a_wait_for_a_lock_is_named() -> Result<()> {
-    let trial = Trial::idle(binary(), plan(&[PATIENT]), PLAIN)?;
+    let trial = Trial::writing_behind(binary(), plan(&[PATIENT]), PLAIN)?;
     let is_locked = AtomicBool::new(false);
     checkpoint(&trial.cluster, 0, |rank, file| {
         wait_until("the first lock", || Ok(rank == 0 || is_locked.load(SeqCst)))?;
@@ -168,7 +168,7 @@ fn a_wait_for_a_lock_is_named() -> Result<()> {
 
 #[test]
 fn an_open_that_waits_for_the_metadata_service_is_named() -> Result<()> {
-    let trial = Trial::idle(binary(), plan(&[PATIENT]), PLAIN)?;
+    let trial = Trial::writing_behind(binary(), plan(&[PATIENT]), PLAIN)?;
     let (cluster, daemons) = (&trial.cluster, || trial.cluster.plan().daemons());
     daemons().try_for_each(|node| cluster.pause(node))?;
     scope(|threads| {
@@ -183,7 +183,8 @@ fn an_open_that_waits_for_the_metadata_service_is_named() -> Result<()> {
 
 #[test]
 fn synchronous_writes_are_counted_by_their_reason() -> Result<()> {
-    let trial = Trial::idle(binary(), plan(&[PATIENT]), PLAIN)?;
+    let plan = harness::Plan { mount_flags: vec!["--ignore-syncfs".into()], ..plan(&[PATIENT]) };
+    let trial = Trial::writing_behind(binary(), plan, PLAIN)?;
     let (cluster, all) = (&trial.cluster, (2 * CALLS * CALL) as u64);
     let synchronous = |count, reason: &str| {
         let explained = explained(cluster, count, 2)?;
@@ -197,6 +198,13 @@ fn synchronous_writes_are_counted_by_their_reason() -> Result<()> {
     assert!(
         text.contains("100% of the bytes were written synchronously, because the writes overwrote"),
         "{text}"
+    );
+
+    fs::remove_file(cluster.mount_points()[0].join("checkpoint"))?;
+    checkpoint(cluster, 0, slab)?;
+    assert!(
+        synchronous(1, "stream_start")? + synchronous(1, "scattered")? < all,
+        "no write counts as written behind"
     );
     Ok(())
 }
