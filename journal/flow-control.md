@@ -73,7 +73,7 @@ On even capped links the older build confirmed 51 offers as a hedge, among about
 With sixteen ranks on each mount and slabs of 12 MiB, 1,087 of 1,536 calls were synchronous. We guessed that claims were running into the neighbours' slabs. The log showed otherwise: all the ranks of one mount fell back at the same moment, when the first of them finished.
 Each `fsync` and `close` ended all the node's streams on the file. They began again, were ended by the next rank before they had paid off, and doubled a back-off that belonged to the file.
 
-Now another descriptor's stream stores what it has accepted, and keeps its claims if it is written to meanwhile. The back-off is the descriptor's. That left 529, of which 128 are first writes. The rest are mostly a slab's last calls, and were not traced.
+Now another descriptor's stream stores what it has accepted, and keeps its claims if it is written to meanwhile. The back-off is the descriptor's. That left 529, of which 128 are first writes. The rest were mostly a slab's last calls, because [the kernel holds writes back during an `fsync`](short-streams.md#7-a-write-that-waits-in-the-kernel-keeps-its-stream).
 
 ### When to replace a straggler
 

@@ -64,16 +64,46 @@ The second now counts from the last member's first answer, and only the core is 
 
 ### 5. One record in flight beside many streams, and a bound on a write's wait
 
-Sixteen streams with two records each were 16 s of backlog. A node's fifth stream and later ones now start with one, and a write that has waited for 4 s may pass the bound.
+Sixteen streams with two records each were 16 s of backlog. Beside more than four streams, each now starts with one, and a write that has waited for 4 s may pass the bound.
 That costs renewals, since each such write needs a term. It also costs fragments, probably because another rank's `fsync` finds a record half full.
 
 ### 6. A claim takes its own user's turn
 
-The simulation showed no fall back to synchronous writes. The real run's `status` gave the likely cause: "user 0 ran into a limit: too many requests that wait for the user's turn".
+The simulation showed no fall back to synchronous writes. We took the cause from the real run's `status`: "user 0 ran into a limit: too many requests that wait for the user's turn".
 A claim's first round named no user, and so counted as root's. Beside the job's user, root has 0.3 ms of a saturated server in each round, where that user has 20, and a long line is refused. A stream that gets no claim backs off for 1, 3 and then 7 writes, which is most of a short slab.
+
+**That was a fault, but a wrong guess at the cause.** With changes 1 to 6, on separate machines and in turn, nine clients in ten were done at 35.2 s. Synchronous writes took 24.3, `651906b3` 43, and plain TCP 11.9. And 107,606 records were still synchronous.
+
+### 7. A write that waits in the kernel keeps its stream
+
+The count had hardly moved, so its cause was not overload. And the mean call took 1.6 s for the ranks, but 0.4 s in the mount: they waited in the kernel, which the simulation does not have.
+One real mount with the same 16 ranks gave the same counts, on an idle network. With a barrier before the `fsync`s, all of the excess went.
+
+The kernel locks the inode for a whole `fsync`. [A stream keeps its claims](flow-control.md#one-ranks-fsync-stopped-the-others) if it is written to during another descriptor's sync, but under a mount it cannot be. So each rank that finished ended all the others' streams, and they backed off.
+Change 5 had made that worse, since a node's first four streams had twice the backlog and finished early.
+
+| Option | Verdict |
+|---|---|
+| No back-off after another's sync | Between two syncs a rank may get one write in. A claim and a release for each would cost more than a synchronous write. |
+| A writer's sync leaves other descriptors' claims open | A program that writes through two descriptors and syncs one would, after a crash, have `EIO` past its end. |
+| **The mount looks whether the stream's writer sleeps in its next write** | Chosen. That write is concurrent with the sync, so the rule is the same. The same look keeps such a stream from counting as idle. All streams of a crowd now get the same backlog too. |
+
+One mount's 16 ranks of the full-size job (`bench/site/ranks.c`), on 21 servers at 16+4. One run each, on four busy cores. "After" and the synchronous row are a development build, so compare counts.
+
+| | Synchronous records | Flushes | Releases | Last rank, s | Longest write, s |
+|---|--:|--:|--:|--:|--:|
+| Idle network: before | 118 | 69 | 54 | | |
+| before, with a barrier | 16 | 80 | 32 | | |
+| after | 16 | 132 | 32 | | |
+| 90 Mbit/s in all: before | 64 | 83 | 47 | 32.9 | 12.8 |
+| after | 16 | 105 | 16 | 32.2 | 11.8 |
+| `--synchronous` | 288 | | | 42.2 | 6.5 |
+
+With no neighbours, each slab has a release or two past its end.
 
 ## What is left
 
+- **A node's writes to a file wait while one rank syncs it,** and each sync cuts the others' records short. A mount that may not trace its callers still ends their streams.
 - **`fsync` waits for all that the node's ranks have buffered in the file,** which here is 10 to 20 s of its share. Less would need shorter records.
 - A rival's write beyond the frontier still ends the whole stream.
 - A slab still takes about as many messages as its synchronous writes would, though half are renewals, claims and marks, which carry no bytes.

@@ -213,7 +213,7 @@ async fn connect(host: &host::Host, entrance: &Entrance, options: client::Option
     Ok(client)
 }
 
-/// An eighth of the node's memory. Streams take only what they need of it: 15 to 65 MiB each.
+/// An eighth of the node's memory. Streams take only what they need of it: 10 to 70 MiB each.
 fn write_behind_memory() -> usize {
     node_memory() / 8
 }

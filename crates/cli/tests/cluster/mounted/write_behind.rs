@@ -2,9 +2,12 @@
 
 use std::fs::{self, File};
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::sync::mpsc;
+use std::thread::Scope;
 
 use harness::{Cluster, Node};
 
+use super::syscalls::this_thread;
 use super::{errno, launch, noise, on_both, open};
 
 const CALL: usize = 8192;
@@ -84,4 +87,54 @@ fn a_killed_mount_loses_only_what_was_not_synced_and_never_gives_zeros_for_it() 
         None => assert_eq!(last[0], bytes[bytes.len() - 1]),
         failure => assert_eq!(failure, Some(libc::EIO)),
     }
+}
+
+/// Runs `call` on a thread of its own, once `prepare` has run there and `before` here. Returns when it sleeps in this system call.
+fn start_asleep_in<'scope>(
+    scope: &'scope Scope<'scope, '_>,
+    number: libc::c_long,
+    (prepare, before): (impl FnOnce() + Send + 'scope, impl FnOnce()),
+    call: impl FnOnce() + Send + 'scope,
+) {
+    let ((is_ready, ready), (go, may_go)) = (mpsc::channel(), mpsc::channel());
+    scope.spawn(move || {
+        prepare();
+        is_ready.send(this_thread()).unwrap();
+        may_go.recv().unwrap();
+        call();
+    });
+    let shown = format!("/proc/self/task/{}/syscall", ready.recv().unwrap());
+    before();
+    go.send(()).unwrap();
+    // A call that has ended after all takes its thread with it.
+    let is_asleep = || fs::read_to_string(&shown).ok().is_none_or(|it| it.starts_with(&format!("{number} ")));
+    harness::wait_until("a call to begin", || Ok(is_asleep())).unwrap();
+}
+
+#[test]
+fn as_root_a_rank_whose_write_waits_behind_another_ranks_fsync_keeps_its_stream() {
+    // A run's first eight calls are synchronous, and again after a stream that has not paid off.
+    const WARM_UP: usize = 8;
+    let (cluster, bytes) = (launch_behind(), noise(32 * CALL));
+    let (early, late) = bytes.split_at((WARM_UP + 1) * CALL);
+    let servers = || (0..5).map(Node::Store);
+    let records_of_try = |nth: usize| {
+        let [path, elsewhere] = on_both(&cluster, &format!("try{nth}"));
+        let (finished, busy) = (open(&path), open(&path));
+        finished.write_all_at(b"end", 16 << 20).unwrap();
+        std::thread::scope(|scope| {
+            let hold_up_a_sync = || {
+                servers().for_each(|server| cluster.pause(server).unwrap());
+                start_asleep_in(scope, libc::SYS_fsync, (|| {}, || {}), || finished.sync_all().unwrap());
+            };
+            let steps = (|| write_in_calls(&busy, 0, early), hold_up_a_sync);
+            start_asleep_in(scope, libc::SYS_pwrite64, steps, || write_in_calls(&busy, early.len(), late));
+            servers().for_each(|server| cluster.resume(server));
+        });
+        busy.sync_all().unwrap();
+        assert!(fs::read(elsewhere).unwrap().starts_with(&bytes));
+        records(&cluster, &format!("/try{nth}"))
+    };
+    // On a busy machine, the stream can be idle for too long before its next write begins.
+    assert!((0..8).map(records_of_try).any(|records| records < 2 * WARM_UP));
 }

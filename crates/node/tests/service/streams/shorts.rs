@@ -47,11 +47,12 @@ fn a_stream_outlasts_renewals_that_are_late_while_nobody_wants_its_bytes() {
         let servers = || site.nodes.keys().map(|name| site.world.node(name));
         servers().for_each(|server| site.world.cut(&machine, &server));
         let mend = async {
-            sleep(seconds(3)).await;
+            // That is longer than a member holds a renewal back and then waits for the next.
+            sleep(seconds(9) / 2).await;
             servers().for_each(|server| site.world.mend(&machine, &server));
         };
         let writes = async {
-            for offset in (MIB / 2..MIB / 2 + 6 * CALL).step_by(CALL as usize) {
+            for offset in (MIB / 2..MIB / 2 + 4 * CALL).step_by(CALL as usize) {
                 sleep(seconds(1) / 2).await;
                 write(&file, 0, offset..offset + CALL, CALL).await;
             }
