@@ -82,6 +82,8 @@ The servers know which bytes are lost, so the node now only fails the descriptor
 | Data sieving reads under a write lock before it writes. | Known | Lost bytes are zeros to that read. We could have released them instead, but then a program that only locks and reads would erase the evidence for everybody. |
 | Any covering write lock gave zeros, so a database that locks the whole file and reads got a wrong answer. | Independent testing, by a model | The lock must not run to the end of the file, and `fsync` and `close` fail while any of them is still lost. A program that locks each record, and only reads, still gets the zeros before that error. We tried a lock on exactly the read's bytes, and Open MPI's ROMIO then got `EIO`. |
 | That was still a wrong answer for a database, whose calls are exactly those of a sieve: lock, read, change, write, unlock. If it wrote the record back, no error followed at all. | The same | No rule about calls can tell the two apart, so the mount asks who calls. Only an MPI rank gets zeros, by its launcher's variables, and its unlock now fails too. A short read instead of zeros was no way out: a sieve would write its buffer's old contents over the sound bytes that follow. |
+| A rerun by the C API, or by `stripeline run` with `O_DSYNC`, left the dead claim past the end, because its mount never saw where the writes ended. | The same | A successor gets no pass to write while the file has earlier claims. That costs one survey for each descriptor, on a file that has ever been fenced. |
+| `fallocate` took a silent holder's claim for the size and did nothing, so the file shrank when the claim ended. | The same | It goes by the stored size. |
 | Each `fsync` looked at 17 chunks one after the other, which missed a short deadline on a slow network. | A random seed | It looks at them all at once. |
 | Sieving met the lost claims one after the other, and waited 4 s for each: 56 s for 192 MiB. | Real MPI-IO | A fence recalls every earlier claim, so the 4 s count from the rerun's open. |
 

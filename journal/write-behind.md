@@ -88,6 +88,6 @@ So both stay until a write or a cut covers them: two rows for each chunk that a 
 - **Room** is checked only by the core, which wants four times what its open claims could take. A flush gets no headroom.
 - **A frozen machine** notices a rival's record, intent or cut at its `fsync`, but not a bar whose cut is yet to come.
 - **A rerun that reads first with no lock** gets `EIO`. Overwrites take two rounds as before.
-- **Beyond its first 64 runs on each node, a rerun releases only lost bytes that directly follow a write of its own.** A process that writes directly releases nothing.
+- **Beyond its first 64 runs on each node, a rerun releases only lost bytes that directly follow a write of its own.** So a process that would write directly goes through its mount, if the file has such claims.
 - **Each record takes fresh memory from the heap,** so a short burst pays a page fault for every page of its window. Reusing the buffers has not been tried.
 - **A claim is always narrow,** so with m members of the core down a stream waits 10 s and then writes through.

@@ -546,7 +546,8 @@ impl File {
         }
         let change = self.begin_change()?;
         let before = self.reach_past_bars().await?;
-        if before.end >= size {
+        // A size that only a silent holder's claim gives may shrink again.
+        if before.end >= size && self.known_reach().end >= size {
             self.conclude(change);
             return Ok(before);
         }

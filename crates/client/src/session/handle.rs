@@ -50,6 +50,8 @@ pub(super) struct Watch {
     /// That of its opener's run, if it is open for writing and the opener is in a Slurm job.
     pub run: OnceLock<Arc<super::job_runs::RunStanding>>,
     pub waiting_writes: OnceLock<super::stream::WaitingWrites>,
+    /// See [`Handle::is_rerun_over_claims`].
+    pub has_earlier_claims: tokio::sync::OnceCell<bool>,
     /// See [`Handle::set_may_sieve`].
     pub may_sieve: OnceLock<bool>,
     /// The lost bytes for which it has been given zeros: see [`Handle::read_for_sieving`].
@@ -244,7 +246,7 @@ impl Handle {
     fn new(client: &Client, id: FileId, (descriptor, file, buffer): (Descriptor, File, Arc<Buffer>)) -> Self {
         let user = client.credentials().uid;
         let (session, opened) = (client.session().clone(), buffer.losses(|losses| losses.sample()));
-        let (standing, run, may_sieve, read_as_zeros, doubted_cuts) = Default::default();
+        let (standing, run, has_earlier_claims, may_sieve, read_as_zeros, doubted_cuts) = Default::default();
         let watch = Arc::new(Watch {
             session,
             id,
@@ -255,6 +257,7 @@ impl Handle {
             standing,
             run,
             waiting_writes: OnceLock::new(),
+            has_earlier_claims,
             may_sieve,
             read_as_zeros,
             doubted_cuts,

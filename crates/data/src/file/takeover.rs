@@ -86,6 +86,11 @@ impl File {
         Ok(ends.into_iter().flatten().collect())
     }
 
+    /// Whether the file may have open claims with a token below `opened_with`.
+    pub async fn may_have_earlier_claims(&self, opened_with: FencingToken) -> Result<bool> {
+        Ok(self.open_claims().await?.iter().any(|(_, claim)| is_earlier(claim, opened_with)))
+    }
+
     async fn end_lost_stream(&self, run_end: u64, opened_with: FencingToken) -> Result<()> {
         let (servers, mut attempts, mut deadline) = (self.servers(), Attempts::default(), None);
         let leftovers = loop {

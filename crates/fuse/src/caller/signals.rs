@@ -25,10 +25,10 @@ const HARMLESS: [i32; 8] = [
 
 /// For a guest's question. A guest keeps all signals blocked during a call. So this gives up for one that would end it once
 /// that is over, and the guest finds out whether it will.
-pub(crate) async fn unless_guest_may_end(
+pub(crate) async fn unless_guest_may_end<T>(
     caller: &Caller,
-    work: impl Future<Output = client::Result<()>>,
-) -> Result<()> {
+    work: impl Future<Output = client::Result<T>>,
+) -> Result<T> {
     let may_end = |thread: Thread| thread.status().is_ok_and(|status| has_fatal_signal(&status, false));
     let mut work = std::pin::pin!(work);
     loop {

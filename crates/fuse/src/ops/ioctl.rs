@@ -114,6 +114,11 @@ impl Volume {
                     // Only a write of the kernel's own drops the cached pages that it makes stale.
                     return Err(Errno::EOPNOTSUPP.into());
                 }
+                if right == Right::Write
+                    && unless_guest_may_end(caller, file.handle.is_rerun_over_claims()).await?
+                {
+                    return Err(Errno::EOPNOTSUPP.into());
+                }
                 // While the file has streams here there is no pass, so the read goes through the kernel and they go on.
                 if right == Right::Write || !file.handle.writes_behind() {
                     unless_guest_may_end(caller, file.handle.drain()).await?;

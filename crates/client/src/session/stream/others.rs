@@ -30,11 +30,23 @@ impl Handle {
         Box::pin(self.file().close_claims()).await
     }
 
+    /// The token with which it was opened, if the file may have claims with a lower one.
+    fn successors_token(&self) -> Option<FencingToken> {
+        let standing = self.0.watch.standing.get().filter(|_| self.0.watch.buffer.streams.are_allowed())?;
+        Some(standing.first_token).filter(|&token| token > FencingToken::default())
+    }
+
+    /// Whether this descriptor writes over a dead writer's claims. This client must then make its writes itself, and give no
+    /// [pass](Self::pass), because [`Self::end_lost_streams`] goes by where they end. A file that was never fenced costs no request.
+    pub async fn is_rerun_over_claims(&self) -> Result<bool> {
+        let Some(token) = self.successors_token() else { return Ok(false) };
+        let look = || Box::pin(self.file().may_have_earlier_claims(token));
+        self.0.watch.has_earlier_claims.get_or_try_init(look).await.copied()
+    }
+
     /// Whether this descriptor is a rerun's, and nobody has yet [said](Self::set_may_sieve) whose.
     pub fn is_unknown_successor(&self) -> bool {
-        let watch = &self.0.watch;
-        let is_successor = watch.standing.get().is_some_and(|it| it.first_token > FencingToken::default());
-        is_successor && watch.buffer.streams.are_allowed() && watch.may_sieve.get().is_none()
+        self.successors_token().is_some() && self.0.watch.may_sieve.get().is_none()
     }
 
     /// Says whether this descriptor's locked reads may be MPI-IO's: see [`Self::read_for_sieving`]. Only the first call counts.

@@ -82,6 +82,35 @@ fn a_directory_with_a_lost_claim_below_it_cannot_be_renamed_and_others_can() {
 }
 
 #[test]
+fn an_allocation_within_a_silent_holders_claim_outlasts_that_claim() {
+    with_two_clients(async |site, holder, other| {
+        let (file, elsewhere) = (open(&holder).await, open(&other).await);
+        buffer(&file, 0..MIB / 2).await;
+        site.world.node("holder").pause();
+        elsewhere.extend(MIB).await.unwrap();
+        site.world.node("holder").resume();
+        file.sync().await.unwrap();
+        assert_same(
+            &read_all(&elsewhere).await,
+            &[pattern(0, 0..MIB / 2), vec![0; MIB as usize / 2]].concat(),
+        );
+    });
+}
+
+#[test]
+fn a_successor_knows_whether_it_writes_over_a_dead_writers_claims() {
+    with_two_clients(async |site, holder, other| {
+        die_while_buffering(site, &holder, 0).await;
+        let rerun = open(&other).await;
+        assert!(rerun.is_rerun_over_claims().await.unwrap());
+        write(&rerun, 2, 0..MIB / 2, MIB).await;
+        rerun.sync().await.unwrap();
+        sleep(seconds(5)).await;
+        assert!(!open(&other).await.is_rerun_over_claims().await.unwrap());
+    });
+}
+
+#[test]
 fn a_truncate_that_leaves_lost_bytes_does_not_let_the_file_be_published() {
     with_two_clients(async |site, holder, other| {
         let file = die_while_buffering(site, &holder, 0).await;
