@@ -156,8 +156,15 @@ Plain runs draw write-behind, the read cache and spare seats in half of the seed
 | With a deadline of 2 s, an open timed out beside a paused holder, whose session lasts 2.2 s. | The rules allow it, and the judge does. |
 | With that deadline, a call failed in the calm, in two seeds. | Not seen again. An earlier one like them was the slow `fsync` above. |
 | A stalled node's create of an existing name failed with "the file was deleted", and an open took 23 s. | Both seeds pass on later code, which runs them differently. A create now tries the name again if it finds its file buried. |
-| A write failed with "another node changed byte 24 while this one was stopped", on a node that no fault had touched. | No later seed met it, but a staged test did: see below. |
+| A write failed with "another node changed byte 24 while this one was stopped", on a node that no fault had touched. | One later seed at 6+2+3 met it too, and so did a staged test: see below. |
 
 A holder that does not trust its clock needs a renewal after its last write, to prove that it was not frozen. A new epoch refused that renewal at every member at once. So a member now says, when the holder gives the session back, whether that had stood until then.
 We first counted the refusal itself as proof. A staged test showed that this leaves out the writes that were accepted while the refusal was on its way.
 If the servers die instead, nothing can tell "write, outage, rival" from "rival during a freeze, outage, write". There the error stays.
+
+Before these fixes, 400 seeds with write-behind passed. After them, so did the first 398 plain seeds, which reached every rare path. Of those, 198 buffered a write under a claim, and 18 reran over a lost one.
+
+## File times
+
+A flush is stamped when it is sent. So it replaced a time that another node had set after the write had returned, which independent testing, by a model, found. A change of `mtime` whose reply shows another node's writer now closes the claims, and sets the time again.
+Closing them first would need no second commit, but would cost every `cp -p` a survey. A returned write still moves `mtime` only when it is stored: the holder's answer to a `stat` has no time in it.

@@ -20,7 +20,7 @@ Three first guesses were too strict, and the manual allows what they flagged:
 | | Finding | Seen by | State |
 |---|---|---|---|
 | 1 | A node was cut off with buffered bytes, and a rerun rewrote the file and synced. From then on, that node alone gave `EIO` for reads, `fstat`, writes and every `close` of the sound file. | The check, in all of its first six runs with pauses or cuts | Fixed |
-| 2 | After a writer's death, any truncate that left the lost run in place, even to the same size, let a rename or link publish the file. Reads still gave `EIO`. | The check, in four runs, then by hand | A fix passed the nine cases by hand, and two one-minute runs of the check. |
+| 2 | After a writer's death, any truncate that left the lost run in place, even to the same size, let a rename or link publish the file. Reads still gave `EIO`. | The check, in four runs, then by hand | A fix passed the nine cases by hand, and two one-minute runs of the check. The service now marks the file at the writer's end, whatever truncates follow. |
 | 3 | `fsync` of a writable descriptor that had not written hid a loss. | By hand | Fixed on a node that has not written the file. On one that has, only a read-only descriptor reports the loss, and the judge follows that. |
 | 4 | A mount without `--write-behind` renamed, linked and synced a file with a loss. | By hand | Changed; one run of the check with such a mount passed |
 | 5 | If the servers are away for longer than `--deadline`, a live mount drops its buffers, even with no call waiting. The bytes give `EIO` for good, though no node died. | By hand | [Fixed](claims-in-use.md#a-live-node-keeps-its-buffers) |
