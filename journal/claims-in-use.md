@@ -38,6 +38,10 @@ A single row says that some client has ever written behind. Without it, a cluste
 **Our mistake.** We took "the size is known" for "every writer has reported". But a truncate makes the size known again, whatever is lost below it, and a rerun's `ftruncate(total)` does just that.
 Independent testing, by a model, renamed such a file. A truncate that does not empty the file now leaves a mark if the size was unknown before it.
 
+**Another mistake.** Any sighting of a release counted, since a release is true whoever says it. But a silent holder can leave one on a single member. Independent testing, by a model, wiped such a server once:
+a rename had succeeded, and the unwritten end of the claim then gave `EIO`. No written byte was involved.
+Before a file is published, a release now counts only if it is complete, and an undecided one goes to a settler. Other reads and sizes still take any, so for them a hole can turn into lost bytes. The models do not have this rule, and only a unit test stages it.
+
 ## A directory's rename
 
 **The problem.** Many programs write `ckpt.tmp/` and rename the directory. That published a file with a lost claim, because only the moved inode was checked.

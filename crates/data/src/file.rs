@@ -1051,6 +1051,7 @@ impl File {
             lists_origins: false,
             stops_at_claims,
             skips_bytes: false,
+            needs_complete_releases: false,
         };
         let rows = (range.end - range.start) as usize / (layout.code.k() * layout.unit as usize);
         let (mut reads, pipeline) = (Vec::with_capacity(pieces.len()), self.pipeline(range.end));

@@ -86,6 +86,8 @@ pub(crate) struct ReadOptions<'a> {
     pub(crate) stops_at_claims: bool,
     /// Whether to ask only for headers. The read then gives its [`Coverage`], and leaves the memory alone.
     pub(crate) skips_bytes: bool,
+    /// See [`Resolver::new`].
+    pub(crate) needs_complete_releases: bool,
 }
 
 impl Coverage {
@@ -169,7 +171,7 @@ async fn read_page(
     out: &mut (impl AsMut<[u8]> + ?Sized),
     coverage: &mut Coverage,
 ) -> Result<u32, Error> {
-    let (mut attempts, mut resolver) = (Attempts::default(), Resolver::default());
+    let (mut attempts, mut resolver) = (Attempts::default(), Resolver::new(options.needs_complete_releases));
     let mut stall = None;
     loop {
         let roster = servers.roster(piece.group)?;

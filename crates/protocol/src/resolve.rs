@@ -69,7 +69,12 @@ pub fn resolve(code: Code, chunk: u64, range: Range<u32>, answers: &[(Seat, &Fou
 /// [`resolve`] for all the attempts of one read of one range. It waits only for the writes that its first read quorum knew,
 /// so writers that go on cannot keep it waiting.
 #[derive(Default)]
-pub struct Resolver(Option<FirstLook>);
+pub struct Resolver {
+    first: Option<FirstLook>,
+    /// Whether a release counts only once it is complete. Any is true, but one that a dead holder has left on a few members can
+    /// vanish again. Its bytes then turn from a hole into lost ones, which must not happen to a file that has been published.
+    needs_complete_releases: bool,
+}
 
 /// What a read quorum knew after the read had begun. That includes a witness set, so a record which was complete by then was
 /// named, or was covered by marks or cuts that were.
@@ -101,6 +106,11 @@ impl FirstLook {
 }
 
 impl Resolver {
+    /// For a read before a file is published, if `needs_complete_releases`. Otherwise it is the default.
+    pub fn new(needs_complete_releases: bool) -> Self {
+        Self { first: None, needs_complete_releases }
+    }
+
     /// Judges one set of answers.
     pub fn resolve(
         &mut self,
@@ -109,11 +119,11 @@ impl Resolver {
         range: Range<u32>,
         answers: &[(Seat, &Found)],
     ) -> Result<Plan, Doubt> {
-        let range = range.start..self.0.as_ref().map_or(range.end, |first| first.end);
-        let outcome = plan(code, chunk, range.clone(), answers, self.0.as_ref());
+        let range = range.start..self.first.as_ref().map_or(range.end, |first| first.end);
+        let outcome = plan(code, chunk, range.clone(), answers, self);
         let must_wait = |plan: &Plan| !plan.claimed.is_empty();
         if outcome.as_ref().map_or_else(|doubt| *doubt != Doubt::TooFew, must_wait) {
-            self.0.get_or_insert_with(|| FirstLook::of(&range, answers));
+            self.first.get_or_insert_with(|| FirstLook::of(&range, answers));
         }
         outcome
     }
@@ -124,8 +134,9 @@ fn plan(
     chunk: u64,
     range: Range<u32>,
     answers: &[(Seat, &Found)],
-    first: Option<&FirstLook>,
+    resolver: &Resolver,
 ) -> Result<Plan, Doubt> {
+    let first = resolver.first.as_ref();
     let heard: Vec<_> = answers.iter().map(|(seat, found)| (*seat, found.standing)).collect();
     if !serve_read(code, answers.iter().map(|&(seat, found)| (seat, found.standing, found.is_unsure))) {
         return Err(Doubt::TooFew);
@@ -140,8 +151,16 @@ fn plan(
 
     let mut left = Ranges::new(range.start..end);
     let (mut sources, mut claimed) = (Vec::new(), Vec::new());
-    let releases = Releases::from_iter(sightings.clone().map(|(_, record)| &record.header));
-    for (header, evidence) in weigh(sightings).into_values().rev() {
+    let records = weigh(sightings);
+    let releases_that_are = |wanted: Verdict| {
+        let (heard, is_weighed) = (&heard, resolver.needs_complete_releases);
+        records.values().filter(|(header, _)| header.is_release()).filter_map(move |(header, evidence)| {
+            let verdict = if is_weighed { evidence.verdict(header, heard) } else { Verdict::Complete };
+            (verdict == wanted).then_some(*header)
+        })
+    };
+    let releases = Releases::from_iter(releases_that_are(Verdict::Complete));
+    for &(header, ref evidence) in records.values().rev() {
         while let Some(cut) = cuts.next_if(|cut| cut.version() > header.version) {
             left.take(&cut.range_in(chunk));
         }
@@ -157,6 +176,10 @@ fn plan(
         }
         match evidence.verdict(header, &heard) {
             Verdict::Complete if open.is_some() => {
+                let mut undecided = releases_that_are(Verdict::Undecided);
+                if let Some(release) = undecided.find(|it| it.version.claim() == header.version) {
+                    return Err(Doubt::Undecided(release.clone()));
+                }
                 let spans = open.iter().flatten().flat_map(|part| left.take(part)).collect();
                 claimed.push(Source { header: header.clone(), spans, holders: evidence.holders });
             }
@@ -244,6 +267,31 @@ mod tests {
         let (low, high) = (header(0, 1, 10..90), header(0, 2, 40..50));
         let answers = [found(&[marked(&low)]), found(&[]), found(&[marked(&high)])];
         assert_eq!(spans(&answers), Ok(vec![(1, 10..40), (2, 40..50), (1, 50..90)]));
+    }
+
+    #[test]
+    fn a_publisher_takes_claimed_bytes_for_a_hole_only_if_their_release_is_complete() {
+        let bare = header(0, 1, 0..0);
+        let terms = crate::ClaimTerms { end: 100, token: Default::default(), anchor: None };
+        let claim =
+            Header { version: bare.version.claim(), kind: crate::RecordKind::Claim(terms), ..bare.clone() };
+        let release = Header {
+            version: bare.version.in_band(1),
+            kind: crate::RecordKind::Release { end: 100 },
+            ..bare
+        };
+        let open_claims = |is_publisher, holders| {
+            let answers = [0, 1, 2]
+                .map(|nth| found(&[marked(&claim), held(&release)][..1 + usize::from(nth < holders)]));
+            let answers = Vec::from_iter(code().seats().zip(&answers));
+            Resolver::new(is_publisher)
+                .resolve(code(), CHUNK, 0..100, &answers)
+                .map(|plan| plan.claimed.len())
+        };
+        assert_eq!(open_claims(false, 1), Ok(0));
+        assert_eq!(open_claims(true, 1), Ok(1));
+        assert_eq!(open_claims(true, 2), Err(Doubt::Undecided(release.clone())));
+        assert_eq!(open_claims(true, 3), Ok(0));
     }
 
     #[test]

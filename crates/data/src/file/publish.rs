@@ -8,6 +8,7 @@ use protocol::{GroupId, Header};
 use super::{File, PIPELINE, Route};
 use crate::Result;
 use crate::claims_met::ClaimsMet;
+use crate::read::{self, ReadOptions};
 use link::peer::READER;
 
 impl File {
@@ -17,7 +18,13 @@ impl File {
         join_all(claims.iter().map(|(group, claim)| self.servers().recall(*group, claim))).await;
         // A member may only have missed a mark or a release. A read can tell, and waits for the holder.
         let read = |range: std::ops::Range<u64>| async move {
-            let mut bytes = vec![0; (range.end - range.start) as usize];
+            let piece = self.layout().pieces(range.clone()).next().expect("a claim has bytes");
+            let options =
+                ReadOptions { skips_bytes: true, needs_complete_releases: true, ..ReadOptions::default() };
+            let mut bytes = vec![0; piece.range.len()];
+            READER
+                .scope(self.user, read::read(self.servers(), self.id(), &piece, options, &mut bytes))
+                .await?;
             self.without_descriptor().read_pieces(range.start, &mut bytes).await.map(drop)
         };
         let reads = Vec::from_iter(claims.iter().map(|(_, claim)| read(claim.in_file())));

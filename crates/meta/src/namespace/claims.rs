@@ -3,8 +3,6 @@
 use engine::{Error, Table, Tables};
 use protocol::FileId;
 
-use super::schema::INODES;
-
 /// It has a row once any client has said that it writes behind. Until then no file has claims.
 const IS_IN_USE: Table<(), ()> = Table::new(204);
 /// The files whose writes are never buffered under claims: see [`protocol::namespace::Contents::takes_claims`].
@@ -65,8 +63,9 @@ pub fn note_cut(tables: &mut Tables, file: FileId, size: u64, have_all_reported:
     Ok(())
 }
 
+/// The file must exist.
 pub fn note_unreported_writer(tables: &mut Tables, file: FileId) -> Result<(), Error> {
-    if are_taken(tables, file)? && tables.get(INODES, &file.0)?.is_some() {
+    if are_taken(tables, file)? {
         tables.put(UNREPORTED, &file.0, &());
     }
     Ok(())

@@ -109,9 +109,11 @@ pub fn resume(tables: &mut Tables, call: ResumeWriting) -> Result<FencedWriters,
         // The earlier lease may not have been revoked yet.
         take_live(tables, file, earlier, None)?;
         tables.delete(WRITERS, &key(file, true, earlier));
-        super::claims::note_unreported_writer(tables, file)?;
         openers::remove(tables, file, earlier.lease)?;
         let node = tables.get(INODES, &file.0)?;
+        if node.is_some() {
+            super::claims::note_unreported_writer(tables, file)?;
+        }
         // A restore can bring back a set-id bit or an immutable flag that the writer believes to be cleared.
         let has_unknown_bits = !history::era(tables)?.contains(earlier.lease.0)
             && node.as_ref().is_some_and(|node| {
@@ -156,7 +158,7 @@ fn take_live(
     let is_writer = tables.get(WRITERS, &key(file, false, hold))?.is_some();
     if is_writer {
         tables.delete(WRITERS, &key(file, false, hold));
-        if report.is_none() {
+        if report.is_none() && tables.get(INODES, &file.0)?.is_some() {
             super::claims::note_unreported_writer(tables, file)?;
         }
         sizes::note_end(tables, file, report.as_ref().map(|&(written, _)| written))?;

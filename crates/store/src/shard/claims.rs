@@ -82,8 +82,10 @@ impl Shard<'_, '_> {
         for sighting in sightings.into_iter().filter(|it| it.header.claim_terms().is_some()) {
             let (claim, mut budget) = (&sighting.header, self.tuning.scan_limit);
             let chunk = RecordKey::of(self.shard_id, claim).chunk;
-            let scan =
+            let mut scan =
                 self.overlapping(chunk, &self.summary(chunk)?, claim.range(), usize::MAX, &mut budget)?;
+            // A release that is not known to be complete may yet vanish.
+            scan.entries.retain(|entry| entry.is_marked());
             if self.has_open_bytes(claim, &scan.entries)? {
                 open.push(sighting);
             }
