@@ -368,3 +368,11 @@ All 842 tests on real processes were first run on the new defaults, unchanged. 5
 | Two scenes, at a load of over 200 | They ran out of time. | Unchanged |
 
 One trial runs on the defaults, with the strict judge, beside three frozen servers. Two weaker tests are mended. FC1's scene unmounts its writer before the backup, and no longer repeats `migrate`. `fortran_direct_access_is_right` counts writes apart from reads.
+
+## Short reads under `stripeline run`
+
+| Test | Change | Why |
+|---|---|---|
+| The tests of the preload library, the C API and MPI, and the promise check's direct reads | They set `--direct-reads`. Their limits are unchanged. | They test the direct path with reads of 40 kB to 1 MiB, which [now go through the mount](strided-reads.md). |
+| `a_long_run_of_small_reads_is_left_to_a_mount_that_can_read_ahead` | It is now `short_reads_are_left_…`, and expects all 13 MiB through the mount, not the last 5. It adds calls of 256 KiB. | That is the new rule. |
+| The timekeeper's unit test of members that answer late | Replaced by one of the veto alone. | No spare members are asked any more. |

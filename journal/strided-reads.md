@@ -9,7 +9,8 @@ So strided reads, and sequential ones by many ranks, were far slower than withou
 |---|---|
 | Read-ahead in the guest | It would need watches, and a thread that answers recalls while the program is stopped. |
 | Leave every read under 1 MiB to the mount | Fastest here: scattered reads of 64 KiB took 1.15 s through the mount and 1.73 s around it. But one mount then serves all of a node's ranks even where it cannot read ahead, and that was measured only on three cores. |
-| **Leave runs to the mount: sequential or evenly spaced, from the fifth call** | Kept (`bypass/src/read_runs.rs`). |
+| Leave runs to the mount: sequential or evenly spaced, from the fifth call | Built first, and measured below. |
+| **Leave every read under 1 MiB to the mount after all, and under 4 MiB while it has room to read ahead** | Kept (`bypass/src/short_reads.rs`), because `run` must never be the slower way. `--direct-reads` is for the node whose mount is the limit. |
 
 The C API's single reads follow the same rule, and were not timed. Seconds, for two runs each, with trusted clocks and no read cache. Twelve servers at 8+2, the mount and the readers shared three cores, and every byte was checked.
 

@@ -88,7 +88,7 @@ class Checkpoint:
         name, record, seed = f"{role}{next(_NUMBERS)}", str(self.options.record), self.dice.getrandbits(32)
         whole = Orders(role, name, node, self.number, self.path(node), record, self._board_path, seed, **orders)
         is_direct = self.options.preload and role in ("rank", "reader") and self.dice.random() < 0.5
-        return Program(self.site, whole, [BIN, "run", "--"] if is_direct else [])
+        return Program(self.site, whole, [BIN, "run", "--direct-reads", "--"] if is_direct else [])
 
     def take_tags(self, count: int) -> list[int]:
         return list(itertools.islice(self._tags, count))

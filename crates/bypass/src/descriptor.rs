@@ -53,7 +53,7 @@ pub fn layout_of(fd: BorrowedFd) -> Option<Layout> {
 }
 
 /// Whether a descriptor is on a mount that would read far ahead of it.
-pub fn mount_reads_ahead(fd: BorrowedFd) -> bool {
+pub(crate) fn mount_reads_ahead(fd: BorrowedFd) -> bool {
     Descriptor::recognize(fd).is_some_and(|descriptor| descriptor.ask(&Question::ReadsAhead).is_some())
 }
 

@@ -18,8 +18,8 @@ mod mount_session;
 mod pool;
 mod position;
 mod process;
-mod read_runs;
 mod runtime;
+mod short_reads;
 mod shortcut;
 mod signals;
 mod tally;
@@ -32,13 +32,11 @@ use std::sync::{Mutex, MutexGuard, PoisonError};
 
 pub use deputy::delegate;
 use descriptor::Descriptor;
-pub use descriptor::{
-    follow_moves, layout_of, mount_reads_ahead, seek_past_append, sync_file, sync_mount, write_durably,
-};
+pub use descriptor::{follow_moves, layout_of, seek_past_append, sync_file, sync_mount, write_durably};
 pub use protocol::guest::{LARGE_BUFFERS_VARIABLE, Right, Transfer};
-pub use read_runs::is_left_to_mount;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::fs::tell;
+pub use short_reads::is_left_to_mount;
 pub use shortcut::Shortcut;
 pub use signals::{HeldSignals, deferring_handlers};
 pub use transfer::Extent;

@@ -39,12 +39,7 @@ pub(crate) unsafe fn transfer(
     // SAFETY: the caller's promise.
     let go_direct = |shortcut: &bypass::Shortcut| Some(unsafe { shortcut.transfer(&extents) });
     let direct = match extents[..] {
-        [only]
-            if right == Right::Read
-                && bypass::is_left_to_mount(file.as_fd(), || Some(only.offset), bytes) =>
-        {
-            None
-        }
+        [_] if right == Right::Read && bypass::is_left_to_mount(file.as_fd(), bytes) => None,
         _ => bypass::delegate(file.as_fd(), call, &signals, go_direct),
     };
     if let Some(end) = direct.transpose()? {

@@ -10,7 +10,7 @@ use std::process::Command;
 use std::{env, fs};
 
 use anyhow::{Context, Result, ensure};
-use protocol::guest::LARGE_BUFFERS_VARIABLE;
+use protocol::guest::{DIRECT_READS_VARIABLE, LARGE_BUFFERS_VARIABLE};
 
 #[derive(clap::Args)]
 #[command(after_help = "\
@@ -28,6 +28,11 @@ pub struct Run {
     /// Fortran `READ` may give records from before another program's write
     #[arg(long)]
     large_buffers: bool,
+    // It takes work off the mount. It is off because such reads lose read-ahead: see `journal/strided-reads.md`.
+    /// Have reads of 32 KiB to 4 MiB go around the mount too. They are usually slower that way. Try it for scattered reads by so
+    /// many ranks that the mount's threads are all busy
+    #[arg(long)]
+    direct_reads: bool,
     /// The program, and its arguments
     #[arg(value_name = "CMD", required = true, trailing_var_arg = true)]
     command: Vec<OsString>,
@@ -41,7 +46,8 @@ impl Run {
             preload = OsString::from_iter([others.as_os_str(), ":".as_ref(), &preload]);
         }
         let (program, arguments) = self.command.split_first().context("there is no program to run")?;
-        let switches = [(self.large_buffers, LARGE_BUFFERS_VARIABLE)];
+        let switches =
+            [(self.large_buffers, LARGE_BUFFERS_VARIABLE), (self.direct_reads, DIRECT_READS_VARIABLE)];
         let switches = switches.into_iter().filter(|&(is_on, _)| is_on);
         // AddressSanitizer refuses to start unless it is the first library loaded. The user's own options follow, and win.
         let mut sanitizer = OsString::from("verify_asan_link_order=0:");

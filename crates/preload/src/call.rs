@@ -103,7 +103,7 @@ unsafe fn take_shortcut(
 ) -> Outcome {
     // SAFETY: it is not -1, and any other number that is not open gives errors.
     let file = unsafe { BorrowedFd::borrow_raw(fd) };
-    if right == Right::Read && bypass::is_left_to_mount(file, || at.offset_in(file), len) {
+    if right == Right::Read && bypass::is_left_to_mount(file, len) {
         return None;
     }
     let start = match at {

@@ -141,6 +141,9 @@ impl Header {
 /// The environment variable with which `stripeline run --large-buffers` has the preload library enlarge stdio's buffers.
 pub const LARGE_BUFFERS_VARIABLE: &std::ffi::CStr = c"STRIPELINE_LARGE_BUFFERS";
 
+/// The environment variable with which `stripeline run --direct-reads` has short reads go around the mount too. The C API obeys it.
+pub const DIRECT_READS_VARIABLE: &std::ffi::CStr = c"STRIPELINE_DIRECT_READS";
+
 /// A call that a guest would like to make without the kernel.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Transfer {

@@ -82,7 +82,7 @@ impl Site {
     pub fn preloaded_dd(&self) -> Result<Command> {
         let mut command = Command::new(&self.launcher[0]);
         command.env("STRIPELINE_PRELOAD", env::current_exe()?.with_file_name("libstripeline_preload.so"));
-        command.args(&self.launcher[1..]).args(["run", "--", "dd", "status=none"]);
+        command.args(&self.launcher[1..]).args(["run", "--direct-reads", "--", "dd", "status=none"]);
         Ok(command)
     }
 

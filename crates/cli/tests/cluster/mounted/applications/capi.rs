@@ -16,7 +16,11 @@ pub(super) fn install_and_build(site: &Site, source: &str) -> impl Fn() -> Comma
          cc -O2 -Wall -Werror -o program {source} $flags -Wl,-rpath,$PWD/lib",
         library("libstripeline.so").display()
     ));
-    move || Command::new(&program)
+    move || {
+        let mut command = Command::new(&program);
+        command.env("STRIPELINE_DIRECT_READS", "1");
+        command
+    }
 }
 
 #[test]

@@ -69,9 +69,9 @@ impl Site {
         self.workshop.path().join("program")
     }
 
-    /// `stripeline run -- program`, in the first mount.
+    /// `stripeline run -- program`, in the first mount. Its short reads take the direct path too, so that small files can test that.
     fn run(&self, program: impl AsRef<Path>) -> Command {
-        self.run_with(&[], program)
+        self.run_with(&["--direct-reads"], program)
     }
 
     fn run_with(&self, flags: &[&str], program: impl AsRef<Path>) -> Command {

@@ -52,7 +52,7 @@ impl Site {
         job.args(["--mca", "io", io, "-n", &ranks.to_string()]);
         job.args(["sh", "-ec", r#"cd "$MOUNTS/$((OMPI_COMM_WORLD_RANK % 2))"; exec "$@""#, "sh"]);
         if door == Door::Preload {
-            job.args([BINARY, "run", "--"]);
+            job.args([BINARY, "run", "--direct-reads", "--"]);
         }
         job.arg(program);
         job

@@ -66,20 +66,20 @@ fn a_file_whose_first_chunk_has_another_code_goes_around_the_mount_too() {
 }
 
 #[test]
-fn a_long_run_of_small_reads_is_left_to_a_mount_that_can_read_ahead() {
+fn short_reads_are_left_to_a_mount_that_can_read_ahead() {
     let (site, bytes) = (Site::synchronous(), noise(13 << 20));
     let (path, copy) = (site.mount(0).join("file"), site.workshop.path().join("copy"));
     fs::write(&path, &bytes).unwrap();
     let through_mount = |call: &str| {
-        let mut dd = site.run("dd");
+        let mut dd = site.run_with(&[], "dd");
         dd.args(["if=file", &format!("of={}", copy.display()), call]);
         let passed = site.through_mounts(|| drop(succeed(&mut dd)));
         assert!(fs::read(&copy).unwrap() == bytes);
         passed >> 20
     };
-    assert_eq!([through_mount("bs=1M"), through_mount("bs=4M")], [5, 0]);
+    assert_eq!([through_mount("bs=1M"), through_mount("bs=4M")], [13, 0]);
     let _other_ranks = [(); 8].map(|()| fs::File::open(&path).unwrap());
-    assert_eq!(through_mount("bs=1M"), 0);
+    assert_eq!([through_mount("bs=256K"), through_mount("bs=1M")], [13, 0]);
 }
 
 #[test]

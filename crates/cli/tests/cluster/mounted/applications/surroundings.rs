@@ -24,7 +24,7 @@ fn with_api() -> String {
 fn scene(site: &Site, name: &str, flags: &str) -> Command {
     let mut scene = if flags.contains("WITH_API") { Command::new("timeout") } else { site.run("timeout") };
     scene.args(["--signal=KILL", "200"]).arg(site.build(&format!("{COMPILE} {flags} -o program")));
-    scene.arg(name).arg(site.mount(1)).current_dir(site.mount(0));
+    scene.arg(name).arg(site.mount(1)).current_dir(site.mount(0)).env("STRIPELINE_DIRECT_READS", "1");
     scene
 }
 
