@@ -43,7 +43,7 @@ No answer is right after a freeze without a round trip that began after the call
 But that trip waited for the slowest of a fixed set, and a quarter of those servers lose cores to their hosts.
 
 Any set of that size proves the same. So a call of 256 KiB or more asks up to three more members, and counts the first that have answered both before the fetch and now. If a quarter of the servers are slow, five of five meet one
-three times in four, and five of eight one time in nine. It costs three more small requests for each call. A server now answers without its state lock. **The gain has not been measured on separate machines.**
+three times in four, and five of eight one time in nine. It costs three more small requests for each call. A server now answers without its state lock. On separate machines that showed no gain, and it was [removed](restart-round-trips.md).
 
 To choose the members with the shortest reads, and not at random, gained nothing beside slow links: 285 MiB/s against 291.
 

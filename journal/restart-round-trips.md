@@ -2,4 +2,48 @@
 
 ## The problem
 
-At [full size](where-the-time-goes.md), nine clients in ten finished the restart at 1.64 times plain TCP's time. Each call waits for servers to tell the time, and the slowest clients were short of CPU.
+At [full size](where-the-time-goes.md), nine clients in ten finished the restart at 1.64 times plain TCP's time, and at 1.08 with trusted clocks. Each call waited about 20 ms for servers to tell the time, and the slowest clients had lost one or two of their three cores.
+
+## What the rule needs
+
+A read must show every write that returned before the call began. A machine that wakes from a freeze cannot tell so from inside ([K2](bugs/K2-frozen-virtual-machine.md)), so **each call needs one round trip that began after it did.** Six ranks therefore move at most 6 MiB in each round trip. These ideas do not change that:
+
+| Idea | Why not |
+|---|---|
+| Count the replies to read-ahead's own lookups | They must have been asked for after the call began, and they queue behind bytes. One call in eight has any. |
+| Have servers push the time, or ask as the last call returns | The answer may have waited in the host during the freeze. |
+| Share among a node's ranks | Ranks of one group already do. The reference job has one or two ranks on a mount, in different groups. |
+| Ask fewer than five servers | The five must stop the group if they are frozen with the reader. With fewer, fewer dead servers would have to stop a writer too. |
+| Larger requests from the kernel | The program asks for 1 MiB, and that is one request already. |
+
+What is left is to make that trip cheap, and to have the bytes there when it ends.
+
+## How it was measured
+
+28 servers at 16+4+8, with disks in memory, had two cores. Four mounts and six ranks had one, from which a real-time process took half, in bursts of up to 4 ms. This kernel has no `netem`, so [a tunnel](restart-round-trips-tunnel.c) on the fourth core gave the clients one
+first-in first-out link of 200 MiB/s, with a round trip of 3 ms. The ranks read 1.6 GiB in 1 MiB calls through fresh mounts, and checked every byte. The machine was busy with other work, each row is one run, and **one setting gave 159 and 139 MiB/s ten minutes apart.**
+
+| | MiB/s | mounts' CPU-s/GiB | their switches a MiB | wait for the time, ms | calls that then waited for bytes |
+|---|--:|--:|--:|--:|--:|
+| `dc0af531` | 149 | 2.42 | 33.5 | | |
+| Five servers asked, and a low-water mark | 158 | 2.26 | 27.0 | 27.9 | 10% |
+| and a window of 0.5 s and an eighth of the run | 159 | 2.07 | 25.7 | 28.5 | 3% |
+| or a scheduler's slice of 0.1 ms for the threads that take requests | 158 | 2.19 | 31.3 | 27.4 | 10% |
+| or never more than one thread for tasks | 151 | 2.19 | 14.8 | 28.2 | 8% |
+| or trusted clocks | 180 | 1.68 | 18.5 | | |
+
+**A wrong guess:** that the answers queued behind bursts of 8 MiB, and the link idled between those. Blocks of 1, 2 and 8 MiB gave 142, 145 and 139 MiB/s, and the wait stayed at 29 to 31 ms. So requests were not paced.
+The core was nine tenths full. A call passes through about a dozen wake-ups, six of them for the [read gate](../crates/fuse/src/kernel/pages/read_gate.rs), and each waits for the CPU. **A starved client gains only from work that is left out.**
+
+## What was kept
+
+With packets of 1,500 bytes and the tunnel on the clients' core, the senders' pacing cuts a fragment into many small arrivals. That setting separates the two changes:
+
+| | MiB/s | mounts' CPU-s/GiB | their switches a MiB |
+|---|--:|--:|--:|
+| `dc0af531` | 56 | 5.14 | 149 |
+| Five servers asked, and not eight | 51 | 5.25 | 146 |
+| and a low-water mark | 63 | 3.36 | 39 |
+
+- **A connection sleeps until much of a large frame is there** (`SO_RCVLOWAT`, in `transport/src/inbox.rs`). Servers do so too, for a checkpoint's fragments, which was not measured by itself. A frame that outlasts a tick is read as it comes, so a slow link does not look silent.
+- **A timekeeper asks only a read quorum.** The [three spare members](known-holders.md) had shown no gain, and held a fetch up for as long as 50 ms. It now picks the members whose answers have lagged least. All servers here were alike, so that choice shows nothing in these tables.
