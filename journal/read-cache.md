@@ -81,9 +81,21 @@ One hot file, on 12 servers and six mounts with links of 32 Mbit/s, one run each
 | 96 ranks read 1 MiB, or 4 MiB | 1.4 | 1.0 | 1.0 |
 | 1,024 ranks read 64 KiB | 178 | 3.2 | 1.3 |
 
+## Page faults
+
+A second `import numpy` made 94 lookups, all for the pages of shared libraries. They took 0.36 s of about 0.7.
+
+| Option | Verdict |
+|---|---|
+| Fill pages under the inode's lease, with no watch | No request at all. But every recall of an inode would have to evict pages, and the watchdog would need a second kind of lease. Not built. |
+| Have the kernel read further around each fault | Fewer faults, but every start would fetch more. Not built. |
+| **Watch a whole chunk with one lookup of headers, and take its pages from the cache** | Kept (`read_cache/mapped.rs`). The servers see an ordinary watched lookup, so no rule of theirs changed. |
+
+The second to fifth starts then made 17, 13, 11 and 11 lookups. That was a development build on 12 servers, beside running tests, so its times say nothing.
+It needs a term, so a mount with untrusted clocks reads pages as before.
+
 ## What is left
 
-- **A second Python start takes about four times as long as from tmpfs.** Both figures include a launcher's fixed time, so the true ratio is higher. 675 of its 1,119 requests remain, most likely the page faults of shared libraries,
-  which are read under watches and pass the cache by. To fill pages under the inode's lease would remove those. Each lookup, open and read would still be a FUSE request, and opens still commit holds.
+- **A second Python start** took about four times as long as from tmpfs before faults used the cache. Each lookup, open and read is still a FUSE request: `import numpy` makes 1,639 lookups, one for each part of each path.
 - A file that a guest has written has no closed size, so it is never cached.
 - The cache does not shrink when the node is short of memory, and one user can fill it.

@@ -8,6 +8,7 @@ use std::collections::btree_map::Entry;
 use std::ops::Range;
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -144,10 +145,27 @@ pub struct Watch {
     watcher: Watcher,
     id: WatchId,
     kind: Kind,
-    cache: Arc<dyn Cache>,
+    cache: Arc<Counted>,
     /// How far the cache knows the file to reach.
     known_end: Mutex<Reach>,
     hears_own_writes: bool,
+}
+
+/// A watch's cache, with a count of its evictions.
+struct Counted {
+    cache: Arc<dyn Cache>,
+    evictions: AtomicU64,
+}
+
+impl Cache for Counted {
+    fn evict(self: Arc<Self>, range: Range<u64>, cause: Cause) -> BoxFuture<'static, ()> {
+        self.evictions.fetch_add(1, SeqCst);
+        self.cache.clone().evict(range, cause)
+    }
+
+    fn accepted_until(&self, claim: Version) -> Option<u64> {
+        self.cache.accepted_until(claim)
+    }
 }
 
 /// One read under a watch.
@@ -178,7 +196,7 @@ impl Watcher {
         Watch {
             watcher: self.clone(),
             id: WatchId { file, serial: state.serial },
-            cache,
+            cache: Arc::new(Counted { cache, evictions: AtomicU64::new(0) }),
             kind,
             known_end: Mutex::default(),
             hears_own_writes: false,
@@ -297,6 +315,11 @@ impl Watcher {
 }
 
 impl Watch {
+    /// How often it has told its cache to evict, for a change or because a session has ended. Each is counted before it begins.
+    pub fn evictions(&self) -> u64 {
+        self.cache.evictions.load(SeqCst)
+    }
+
     pub(crate) fn for_read(&self, file: &File) -> Watching<'_> {
         let own = file.own_writes();
         let own = if self.hears_own_writes { OwnWrites { abandoned: u64::MAX, ..own } } else { own };

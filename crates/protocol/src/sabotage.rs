@@ -196,6 +196,8 @@ rules! {
     CachedBytesWithoutTerm,
     /// With no term, it does not compare the servers' headers with its own.
     CachedBytesUnconfirmed,
+    /// It serves page faults under a watch that has lapsed since it was set.
+    CachedPagesOverLapse,
     /// A file is deleted with its last name, though it is open.
     DeleteOpenFiles,
     /// A file in the trash gets its tombstone when it leaves limbo.

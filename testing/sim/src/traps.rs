@@ -218,6 +218,10 @@ pub fn spring(rule: Sabotage, seed: u64) -> Report {
             use crate::scenarios::read_caches;
             stage(seed, Tracing::Off, read_caches::plan, read_caches::overwrites)
         }
+        Sabotage::CachedPagesOverLapse => {
+            use crate::scenarios::read_caches;
+            stage(seed, Tracing::Off, read_caches::plan, read_caches::mapping_outlives_a_lapse)
+        }
         Sabotage::CachedBytesOverRecall | Sabotage::CachedBytesUnconfirmed => {
             simulate(seed, Tracing::Off, |dice| Plan::draw_synchronous(dice).with_read_cache(true))
         }

@@ -33,6 +33,7 @@ pub(super) struct Opened {
     /// See [`protocol::namespace::Contents::only_owner`]. It is as of this open.
     only_owner: OnceLock<u32>,
     pub pattern: parking_lot::Mutex<super::read_cache::Pattern>,
+    pub watched_chunks: parking_lot::Mutex<super::read_cache::WatchedChunks>,
 }
 
 /// Watches over the locks of one descriptor.
@@ -263,8 +264,8 @@ impl Handle {
             doubted_cuts,
         });
         let file = file.guarded(watch.clone()).for_user(user);
-        let (only_owner, pattern) = Default::default();
-        Self(Arc::new(Opened { client: client.clone(), file, watch, only_owner, pattern }))
+        let (only_owner, pattern, watched_chunks) = Default::default();
+        Self(Arc::new(Opened { client: client.clone(), file, watch, only_owner, pattern, watched_chunks }))
     }
 }
 

@@ -85,6 +85,7 @@ impl File {
     async fn trace(&self, piece: &Piece, skips_bytes: bool) -> Result<(Vec<u8>, Coverage)> {
         let last_kinds = &self.shared.habits.last_read;
         let options = ReadOptions {
+            watch: self.watch.as_ref().map(|watch| watch.for_read(self)),
             expects: *last_kinds.lock(),
             expects_small_records: self.has_small_records(),
             lists_origins: true,

@@ -5,8 +5,9 @@ use cue::Cue;
 use simhost::{Dice, Node};
 use tokio::time::sleep;
 
+use super::watches::Page;
 use crate::cluster::{Cluster, Role};
-use crate::traps::{SECOND, set_paths};
+use crate::traps::{SECOND, servers, set_paths};
 use crate::workload::{Worker, Workload};
 use crate::{Failure, Plan};
 
@@ -80,13 +81,42 @@ pub(crate) async fn overwrites(cluster: &Cluster, workload: &Workload) -> Result
     Ok(())
 }
 
+/// A page comes from the cache. Its watch lapses while the lease on the inode stands, and the page comes from the cache again.
+/// Another node's write must still evict it.
+pub(crate) async fn mapping_outlives_a_lapse(cluster: &Cluster, workload: &Workload) -> Result<(), Failure> {
+    let (writer, node, machine) = nodes(cluster, workload, SIZE).await;
+    let reader = warm(cluster, &node).await?;
+    let (handle, machine) = (reader.open.as_ref().expect("it is open"), [machine]);
+    let (page, watch) = Page::watched(handle.id());
+    let fault_from_cache = async || {
+        let hits = cluster.world.count_rare(Cue::ReadFromCache);
+        page.touch(handle, &watch).await;
+        assert_eq!(cluster.world.count_rare(Cue::ReadFromCache), hits + 1);
+    };
+    fault_from_cache().await;
+    for is_open in [false, true] {
+        set_paths(cluster, is_open, &machine, &servers(cluster));
+        // Only a cache that is in use keeps its term.
+        for _ in 0..20 {
+            sleep(SECOND / 5).await;
+            reader.read(0, SIZE).await.expect("it is cached");
+        }
+    }
+    assert!(!page.is_kept(), "the watch has lapsed");
+    fault_from_cache().await;
+    put(&writer, "a", SIZE).await;
+    if page.is_kept() {
+        return Err(Failure::Error("a page from the read cache is stale".into()));
+    }
+    Ok(())
+}
+
 #[cfg(test)]
 mod tests {
     use futures::future::join_all;
 
     use super::*;
     use crate::scenarios::regressions::passes_without_relays as passes;
-    use crate::traps::servers;
 
     fn untrusted(dice: &Dice) -> Plan {
         Plan { trusts_clocks: false, ..plan(dice) }
@@ -155,6 +185,28 @@ mod tests {
             let (reader, machine) = (open(&node, "a").await, [machine]);
             set_paths(cluster, false, &machine, &servers(cluster));
             assert_eq!(reader.read(0, SIZE + 1).await, Some(()));
+            set_paths(cluster, true, &machine, &servers(cluster));
+            Ok(())
+        });
+    }
+
+    #[test]
+    fn a_page_from_the_cache_is_watched_anew_after_a_lapse() {
+        passes(3, plan, mapping_outlives_a_lapse);
+    }
+
+    #[test]
+    fn only_the_first_fault_in_a_chunk_needs_a_storage_server() {
+        passes(1, plan, async |cluster, workload| {
+            let (_, node, machine) = nodes(cluster, workload, SIZE).await;
+            let (reader, machine) = (warm(cluster, &node).await?, [machine]);
+            let handle = reader.open.as_ref().expect("it is open");
+            let (page, watch) = Page::watched(handle.id());
+            let wanted = handle.read(500, 100).await.expect("all is well");
+            page.touch(handle, &watch).await;
+            set_paths(cluster, false, &machine, &servers(cluster));
+            let fault = tokio::time::timeout(SECOND, handle.read_watched(watch, 500, 100)).await;
+            assert_eq!(fault.expect("it sends nothing").ok(), Some(wanted));
             set_paths(cluster, true, &machine, &servers(cluster));
             Ok(())
         });

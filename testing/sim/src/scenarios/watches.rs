@@ -22,7 +22,29 @@ const SIZE: usize = 200;
 
 /// What is kept and how many evictions there have been, and how much longer than usual an eviction takes.
 #[derive(Default)]
-struct Page(Mutex<(Option<Bytes>, u64)>, Mutex<Duration>);
+pub(super) struct Page(Mutex<(Option<Bytes>, u64)>, Mutex<Duration>);
+
+impl Page {
+    /// A page of this file, and the watch that evicts it.
+    pub(super) fn watched(file: protocol::FileId) -> (Arc<Self>, Arc<Watch>) {
+        let page = Arc::<Self>::default();
+        let watch = Watcher::default().watch(file, protocol::watch::Kind::ToldAfterwards, page.clone());
+        (page, Arc::new(watch))
+    }
+
+    /// Reads it in, unless it is there.
+    pub(super) async fn touch(&self, reader: &Handle, watch: &Arc<Watch>) {
+        while let (None, evictions) = { self.0.lock().clone() } {
+            let bytes = reader.read_watched(watch.clone(), 0, SIZE).await.ok();
+            let mut page = self.0.lock();
+            page.0 = bytes.filter(|_| page.1 == evictions);
+        }
+    }
+
+    pub(super) fn is_kept(&self) -> bool {
+        self.0.lock().0.is_some()
+    }
+}
 
 impl Cache for Page {
     /// It is slower than any write that does not wait for it.
@@ -55,22 +77,12 @@ impl Scene {
         writer.write_through(0, &[0; SIZE]).await.expect("all is well");
         let reader =
             workload.worker_on(cluster, &machine).await.client.open(writer.id()).await.expect("all is well");
-        let page = Arc::<Page>::default();
-        let watch = Arc::new(Watcher::default().watch(
-            writer.id(),
-            protocol::watch::Kind::ToldAfterwards,
-            page.clone(),
-        ));
+        let (page, watch) = Page::watched(writer.id());
         Self { client, writer, reader, page, watch }
     }
 
-    /// Reads the page in, unless it is there.
     async fn touch(&self) {
-        while let (None, evictions) = { self.page.0.lock().clone() } {
-            let bytes = self.reader.read_watched(self.watch.clone(), 0, SIZE).await.ok();
-            let mut page = self.page.0.lock();
-            page.0 = bytes.filter(|_| page.1 == evictions);
-        }
+        self.page.touch(&self.reader, &self.watch).await;
     }
 
     fn is_stale(&self, bytes: &[u8]) -> bool {

@@ -11,13 +11,15 @@
 //!
 //! So no read waits for the metadata service. Only an open descriptor can read, so the cache needs no permissions of its own.
 //!
-//! `pattern` follows a descriptor's reads, `policy` decides by `costs` what to fetch, and `store` bounds the memory. A read that the cache
+//! `pattern` follows a descriptor's reads, `policy` decides by `costs` what to fetch, and `store` bounds the memory. `mapped` serves page faults. A read that the cache
 //! declines goes to read-ahead and the servers. See `journal/read-cache.md`.
 
 mod costs;
+mod mapped;
 mod pattern;
 mod policy;
 mod store;
+mod watched_chunks;
 
 use std::sync::Arc;
 
@@ -33,6 +35,7 @@ pub(super) use self::pattern::Pattern;
 use self::policy::Read;
 pub(super) use self::store::{CachedFile, ReadCache};
 use self::store::{Fetched, Part};
+pub(super) use self::watched_chunks::WatchedChunks;
 use super::Handle;
 use crate::Result;
 

@@ -71,7 +71,9 @@ impl Site {
 
     /// `stripeline run -- program`, in the first mount. Its short reads take the direct path too, so that small files can test that.
     fn run(&self, program: impl AsRef<Path>) -> Command {
-        self.run_with(&["--direct-reads"], program)
+        let mut command = self.run_with(&[], program);
+        command.env("STRIPELINE_DIRECT_READS", "1");
+        command
     }
 
     fn run_with(&self, flags: &[&str], program: impl AsRef<Path>) -> Command {
