@@ -47,3 +47,31 @@ With packets of 1,500 bytes and the tunnel on the clients' core, the senders' pa
 
 - **A connection sleeps until much of a large frame is there** (`SO_RCVLOWAT`, in `transport/src/inbox.rs`). Servers do so too, for a checkpoint's fragments, which was not measured by itself. A frame that outlasts a tick is read as it comes, so a slow link does not look silent.
 - **A timekeeper asks only a read quorum.** The [three spare members](known-holders.md) had shown no gain, and held a fetch up for as long as 50 ms. It now picks the members whose answers have lagged least. All servers here were alike, so that choice shows nothing in these tables.
+
+## On separate machines
+
+64 servers and 64 clients of 3 cores read 128 GiB on 384 ranks, at `564ab3e3` with [these switches](restart-round-trips.patch). Each row is one run, in this order, and every byte was right. The times are for half, 90% and all of the clients.
+
+| | s | wait for the time, ms | calls that then waited for bytes | the median client's mounts, cores |
+|---|---|--:|--:|--:|
+| Plain TCP | 14.5 / 14.9 / 15.1 | | | |
+| As kept | 9.4 / 15.2 / 25.8 | 23.4 | 6.6% | 0.58 |
+| A window of 0.5 s and an eighth of the run | 9.1 / 13.3 / 22.0 | 23.0 | 2.7% | 0.65 |
+| The same, with one thread and short slices | 10.0 / 13.6 / 19.4 | 22.1 | 3.5% | 0.56 |
+| One thread | 9.9 / 14.7 / 29.5 | 23.4 | 6.4% | 0.55 |
+| No low-water mark | 8.8 / 13.2 / 27.4 | 20.9 | 6.2% | 0.62 |
+| Five servers at random | 9.7 / 13.9 / 22.3 | 23.0 | 6.0% | 0.57 |
+| Trusted clocks | 7.3 / 9.6 / 14.8 | | 15% | 0.64 |
+| As kept, again | 9.4 / 13.7 / 24.2 | 20.9 | 6.8% | 0.59 |
+| Plain TCP, again | 9.1 / 10.0 / 11.3 | | | |
+
+**The bar of 1.2 is missed:** the 90% is 1.4 to 1.5 times the quicker run of TCP. No switch changed the time by more than the two runs of one setting differ, and that includes both changes that were kept.
+The wait for the time is four fifths of a call. Six ranks at 21 ms a call cannot pass 290 MiB/s, which is what the median client reads with trusted clocks, and a client that loses a core waits longer.
+
+The deeper window saves about 2 ms of a call's 27. It was left out, because it fetches up to an eighth of each slab in vain, and that cost was not measured on short slabs.
+
+## What is left
+
+- Where the 21 ms go on those machines is not known: the tunnel's queue, the servers' threads or the client's. The choice of servers makes no difference, which points to the client.
+- A server on a physical machine cannot be frozen, so one answer from it would do. That would help virtual clients of physical servers. It was not built.
+- A clock from the host would remove the round trip. Until then, a site whose machines are never frozen should mount with `--trust-clocks`.

@@ -25,6 +25,18 @@ The C API's single reads follow the same rule, and were not timed. Seconds, for 
 **So `run` is still 0.1 to 0.2 s behind.** That hardly grows with the bytes, so it is probably each process's start and first direct calls, which dial every server. To send short reads to the mount from the first would remove it.
 Many tests of the direct path read 40 to 100 kB at a time, and would need larger calls first.
 
+That was then done. Two runs each, in seconds, of 128 MiB on 28 servers at 16+4+8 with trusted clocks, while a compiler shared the four cores:
+
+| | through the mount | `run`, from the fifth call | `run`, now |
+|---|---|---|---|
+| 47,008-byte records, 16 ranks of 16 | 0.81; 1.04 | 1.00; 1.12 | 0.72; 0.85 |
+| slabs in 64 KiB calls, 16 ranks | 0.53; 0.69 | 0.81; 0.75 | 0.49; 0.51 |
+| the same in 8 KiB calls | 0.81; 0.79 | 0.95; 0.89 | 1.01; 0.78 |
+| the same in 1 MiB calls | 0.61; 0.48 | 0.63; 0.52 | 0.59; 0.49 |
+| 8 ranks in 1 MiB calls | 0.51; 0.37 | 0.64; 0.40 | 0.39; 0.35 |
+
+The calls of 8 KiB take one path in all three columns, so they show the noise.
+
 ## Lists: not built
 
 Interleaved records of 47,008 bytes read at 570 MiB/s with 16 ranks on the mount, and at 155 to 180 with one rank of four. Slabs read at 430 to 930 in the same sitting. [Bands](small-reads.md#bands-by-themselves) explain the first figure.
