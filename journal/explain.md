@@ -74,6 +74,9 @@ Four mounts and eight servers on one machine wrote 128 MiB, in 0.47 s when healt
 | The file is overwritten; it has `O_SYNC` | 0.59; 0.62 | `synchronous`, with the right reason |
 | The ranks sleep between calls | 1.8 | `program` |
 
+On 256 mounts and 64 servers, eight servers with slow links were not named. Writes went around them, and the checkpoint took 1.03 times the healthy one's time. The median server's fragments took 185 ms there, so a slow one needs 740 ms to stand out, and flow control aims to keep every queue under 250.
+A server that is sent few bytes for its time would be a better sign. That is not built.
+
 ## The status page
 
 It has no password, and no user may read another's reports. So it has no user, job, file or call sizes. It does have host names, which the table of busiest clients already gives as addresses, since an administrator needs those.

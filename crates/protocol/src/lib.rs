@@ -36,6 +36,7 @@ pub mod wire;
 mod counters;
 mod group;
 mod ids;
+mod job;
 mod nodes;
 mod ranges;
 mod record;

@@ -15,6 +15,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+pub use crate::job::Job;
 use crate::namespace::LeaseId;
 use crate::rights::Right;
 use crate::{ClientId, wire};
@@ -106,15 +107,6 @@ impl AddAssign for Transfers {
         self.reads = self.reads.saturating_add(more.reads);
         self.read_bytes = self.read_bytes.saturating_add(more.read_bytes);
     }
-}
-
-/// A batch job. Anyone can set the variable that names it, so two users' jobs are never the same.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Job {
-    /// Its `SLURM_JOB_ID`, which is any bytes. It is empty for all of a user's processes that are in no job.
-    pub id: Vec<u8>,
-    /// Its user.
-    pub uid: u32,
 }
 
 /// What a job has done in the last few seconds.

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::mounts::Job;
+use crate::job::Job;
 use crate::{ClientId, FileId, Timestamp};
 
 /// The most timelines in one renewal.
