@@ -28,6 +28,8 @@ Three cores of a busy machine, with BBR, and the builds in turn. Rates are bound
 
 The ratio falls where the clean rate is higher: on 24 servers, which wrote 320 MiB/s, a route's 5 ms gave 0.6.
 
+With write-behind and spare seats, on 32 servers, 768 MiB took 3.8, 4.8 and 5.2 s clean, and 6.0, 5.3 and 6.0 s with 1% lost, in turn. That is 0.80 of the clean rate, which was again bound by CPU, and 0.63 in the worst pair.
+
 A short timeout can fire for a packet that is only queued. So here 64 ranks fill 32 links of 32 Mbit/s, whose queues hold 50 ms:
 
 | 640 MiB | `651906b3` | now |

@@ -6,7 +6,7 @@ A write at 16+4 can skip two of its twenty servers, or three in two rounds. A gr
 With 64 servers, eight at a tenth of the speed made a checkpoint take over six times its limit on capped links, and twice as long on separate machines. Eight dead ones stop a fifth of the groups.
 
 A throwaway gave each group 28 seats, as a plain 16+12 code, and filled the twenty fastest. That rode out the slow servers. But it cost synchronous calls 40%, its readers fetched 3.4 times the file,
-it had no narrow records, and it could not heal. This entry is the first exact version. It is off by default: only a code with a third number, such as 16+4+8, has spare seats.
+it had no narrow records, and it could not heal. This entry is the first exact version. A code with spare seats has a third number, as in 16+4+8.
 
 ## The quorums
 
@@ -86,6 +86,9 @@ With no caps, the four cores are the limit. Each of the throwaway's habits was p
 Either of the middle two is enough to explain it. The first sends 160 log entries for each record. Why the second costs so much was not traced, and here it includes rule 5's waits, which the throwaway did not have.
 One build's runs differ by a quarter on this machine, so **these figures cannot show that an even cluster is within 1.05.** Calls of 8 KiB wrote in 6.3 s against 6.1, and read in 5.3 against 3.9, as sums of three runs that each varied twofold.
 A simulated test shows that they ask the same number of servers. It first ran at 8+3+4, where a read asked nine and not eight: with M + S = K - 1, a read beside untrusted clocks needs one more member.
+
+A later release build ran both codes in turn on 32 uncapped servers, with 16 ranks on one mount and three cores. Synchronous calls of 1 MiB took 2.19, 2.33 and 2.23 s against 2.09, 2.68 and 2.10 with no spare seats, and calls of 8 KiB 4.68, 4.88 and 5.32 against 5.16, 4.98 and 5.56.
+Every run of a size sent the same number of fragments, 12,640 or 55,395, and the same bytes.
 
 At first the record's salt picked the holder that announces it, to spread the work. That made 160 streams of news in each group, with about one record in each message. Seven pairs of runs were 1.17 times slower than 16+4, and the profile showed the logs' readers.
 Now the first holder announces, and each server is the first seat of about one group.
