@@ -102,7 +102,7 @@ The links that are left allow 1.14. So finding out who is dead costs little, whi
   Three dead and one slow server would explain the full-size run, which did not record its cores. That is by reading, and has no test.
 - **A stream whose records are late admits a call each second,** unless its node has many streams. Its two records usually go to one group, so a call used to wait as long as the slowest records did. That shortens calls, and not the job.
 
-On [separate machines](full-size/quarter-564ab3e3), the same kill then cost 90% of the clients 1.12 times, with 653 synchronous records against 532, and eight slow servers cost 1.03 to 1.06. Which cores the dead were in differs between clusters, so one run does not show which change did that.
+On separate machines, at `564ab3e3`, the same kill then cost 90% of the clients 1.12 times, with 653 synchronous records against 532, and eight slow servers cost 1.03 to 1.06. Which cores the dead were in differs between clusters, so one run does not show which change did that.
 **The longest calls still took 3.4 to 4.1 s when healthy, and 4.5 and 4.7 s with the faults.** In the healthy runs no write spent over 2.1 s in the mount. We guess that the rest is spent in the kernel, behind the node's other rank.
 The slowest records wait 2 to 4 s for their windows.
 
