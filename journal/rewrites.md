@@ -15,17 +15,19 @@ We had expected rewrites to be `nccopy`'s trouble. It makes almost none: its tro
 
 ## What it gains
 
-Twelve servers with their disks in memory, two mounts and the program shared three cores of a very busy machine, in a development build. Clocks were trusted. Each figure is one run, so trust the counts.
+Twelve servers with their disks in memory, two mounts and the program shared three cores of a very busy machine. "Before" is a release build of `dc0af531`, with a simulation running beside it, and "now" a development build. Clocks were trusted. Each figure is one run, so trust the counts.
 Each file was compared with the local one through the other mount.
 
-| Program | Local, s | Now: s; servers' writes; reads |
-|---|--:|--:|
-| `nccopy`, 24 MiB | 0.10 | 0.83; 261; 61 |
-| `ncks`, 15 MiB | 0.12 | 0.53; 140; 36 |
-| Filled classic netCDF, 60 MiB | 0.13 | 2.09; 335; 58 |
-| Filled netCDF-4, 60 MiB | 0.11 | 0.40; 555; 0 |
-| h5py, one process, 24 MiB in 2×2 tiles | 0.30 | 0.61; 185; 24 |
-| 7,200 rows of four tiles, one process | 0.05 | 1.02; 1,895; 0 |
+| Program | Local, s | Before: s; servers' writes; reads | Now |
+|---|--:|--:|--:|
+| `nccopy`, 24 MiB | 0.10 | 29.0; 15,885; 13,296 | 0.83; 261; 61 |
+| `ncks`, 15 MiB | 0.12 | 19.2; 9,865; 8,200 | 0.53; 140; 36 |
+| Filled classic netCDF, 60 MiB | 0.13 | 99.2; 77,385; 33,236 | 2.09; 335; 58 |
+| Filled netCDF-4, 60 MiB | 0.11 | 4.66; 6,785; 0 | 0.40; 555; 0 |
+| h5py, one process, 24 MiB in 2×2 tiles | 0.30 | 11.2; 9,025; 10,899 | 0.61; 185; 24 |
+| 7,200 rows of four tiles, one process | 0.05 | 13.4; 36,000; 0 | 1.02; 1,895; 0 |
+
+The local times are mostly the programs' start, so larger files would show larger ratios. Untrusted clocks, `stripeline run` and separate machines were not timed.
 
 ## Decisions
 
@@ -42,7 +44,7 @@ The rules are in `stream.cc` and `rerun.cc`. Names in brackets are configuration
 
 A node's streams keep a quarter of their memory at most, so that a checkpoint beside them still has room.
 
-A call often begins in stored bytes and ends in kept ones. At the servers it would end the stream, and the next stream would have the same seam. No call is atomic, so it is made in two parts. With that, h5py fell from 10.5 s to 2.4.
+A call often begins in stored bytes and ends in kept ones. At the servers it would end the stream, and the next stream would have the same seam. No call is atomic, so it is made in two parts. With that, and the rule for slivers below, h5py fell from 10.5 s to 2.4.
 
 ### Reads
 
