@@ -288,7 +288,7 @@ mod tests {
             .iter()
             .flat_map(|&rule| (0..STAGED_SEEDS).filter_map(move |seed| spring(rule, seed)));
         let outcomes = Vec::from_iter(reports.map(|report| report.outcome.map_err(|it| it.to_string())));
-        assert_eq!(outcomes.len(), 15 * 3);
+        assert_eq!(outcomes.len(), 17 * 3);
         assert_eq!(outcomes.into_iter().find_map(Result::err), None);
     }
 }

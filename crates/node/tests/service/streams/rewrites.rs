@@ -111,7 +111,7 @@ fn a_holder_sees_each_change_that_a_rival_makes_to_its_kept_bytes_or_to_the_end(
                 0 => rival.write(far, b"far").await.unwrap(),
                 1 => rival.extend(far).await.unwrap(),
                 2 => file.write(far, b"own").await.unwrap(),
-                _ => drop(other.truncate(file.id(), far).await.unwrap()),
+                _ => other.truncate(file.id(), far).await.unwrap(),
             }
             expect(&file, end, &[0; CALL as usize]).await;
             other.truncate(file.id(), end).await.unwrap();
