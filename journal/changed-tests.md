@@ -348,6 +348,7 @@ No second reader has checked these yet.
 |---|---|---|
 | The simulator's judge of streams | A descriptor that has written before one of its earlier ends may have claimed from an earlier end up to a chunk before a write, or from one inside it. Only such claims may be lost. | A stream may now [skip bytes](rewrites.md), which stay claimed. Other descriptors are judged as before. |
 | The simulator's write-behind workload, and `streams/random.rs` | They also read, rewrite and skip near the end, and one client of the latter does not trust its clocks. So each seed makes other calls than before. | New patterns. |
+| The two staged troubles of kept bytes, which are new | They run with pages of 1,000 records. | With a seed's tiny pages, members refuse a second claim in the chunk, so the scene could not be set. |
 | Six tests in `service/permits.rs`, two of `applications/permits.rs`, one each in `endings.rs` and `faults/buffered.rs`, the scenes of CT10 and FB11, and one of the checker's | Deleted, with the sabotage switches `BufferBesideReader` and `ReopenSilently`. | Each needs two nodes to buffer one file under permits, which nothing can do any more. |
 | Tests in `permits.rs`, `lost_buffers.rs`, `takeovers.rs`, `rollbacks.rs`, `mpi.rs` and CT11's scene that ran with `--disjoint`, or with and without it | They run without it. Where a write could be accepted and then lost only under `--disjoint`, it must now be refused. | Likewise. |
 | Four tests in `dead_writers.rs` and one in `scenarios/times.rs`, of a buffer that its process left behind | They make the same conditional write through `Liveness::if_vacant`, with the same faults and verdicts. | Write-back of mappings still uses that path. |

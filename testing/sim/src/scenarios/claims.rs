@@ -30,6 +30,9 @@ fn plan(dice: &Dice) -> Plan {
 
 /// Runs the trouble that is set for this rule, if it is one of the claims' rules.
 pub(crate) fn spring(rule: Sabotage, seed: u64) -> Option<Report> {
+    // These need a second claim in one chunk, which a member refuses if it cannot look through the chunk's records in one page.
+    let needs_pages = matches!(rule, Sabotage::ReadKeptBytesWithoutClaim | Sabotage::KeepRecalledEnd);
+    let plan = if needs_pages { |dice: &Dice| Plan { page: 1000, ..plan(dice) } } else { plan };
     macro_rules! at {
         ($trouble:expr) => {
             match seed {
