@@ -37,6 +37,17 @@ One release build with a temporary switch, in turn. Four ranks wrote 1.5 GiB eac
 
 The servers saved 21, 27 and 6%, and the mount 14, 18 and 2%.
 
+## The cost of one fragment has not changed
+
+`bench/ceiling/run.py` with fragments of 256 KiB, on two cores that other work shared, after the spacing of commits was deleted:
+
+| | MiB/s | CPU-s/GiB | The probe's MiB/s | Its CPU-s/GiB |
+|---|--:|--:|--:|--:|
+| 384 writes queued | 1,846; 2,317; 1,686 | 0.74 | 2,328; 3,778; 3,144 | 0.45 |
+| 2,400 | 1,347; 1,347; 1,449 | 1.32 | 2,222; 2,456; 2,194 | 0.55 |
+
+So the server takes 1.65 times the probe's CPU, where the aim is 1.3, and keeps 0.73 of its rate under deep queues, where the aim is 0.9. The probe itself keeps 0.71 here. Small synchronous writes were not measured again.
+
 ## What is not known
 
 It has not run on separate machines. A rank of the reference job has about 30 MiB a second, just above the threshold. Its mount's window at a server holds about one fragment of 256 KiB, so longer ones may lengthen the servers' queues.
