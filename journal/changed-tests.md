@@ -308,6 +308,7 @@ The three seeds without relays, and the verdict, are unchanged. Nobody else has 
 |---|---|
 | `a_flush_that_fails_…` and `a_rerun_ends_the_claims_that_a_live_node_…` fill the disks for longer than the deadline, and no longer cut the holder off | A cut no longer fails a flush. What they demand after the failure is the same. |
 | The tests of sieving declare their descriptors to be an MPI rank's | Others now get `EIO`, which the first of them also demands. |
+| The scene of the sabotage `ClaimOverData` overwrites another node's bytes | It had stopped catching its switch, since a stream no longer began on the holder's own bytes. Its demand is the same. |
 | The simulator's drawn plans have changed, and with them the storms of the tests of requeues, the trash and quotas | They draw the shipped defaults in half of their seeds. Rules with no staged trouble are sabotaged on synchronous clients with narrow codes. |
 
 ## A second reading of the checks of write-behind
@@ -332,6 +333,7 @@ A narrower copy of the judge was run on six records. It found no further error t
 | `the_default_code_on_twelve_servers_…` shortens the long grace | As strict about bytes. Weaker about time, since the shipped setting no longer has to meet its limits. |
 | `a_flush_that_fails_…` and `a_rerun_ends_the_claims_…` fill the disks | As strict. The cut has a new test, which demands that no byte is lost. |
 | The tests of sieving declare a rank's descriptor | Stricter |
+| The scene of the sabotage `ClaimOverData` overwrites another node's bytes | It had stopped catching its switch, since a stream no longer began on the holder's own bytes. Its demand is the same. |
 
 That reader then changed the stream check's judge, after two false alarms in long runs. Nobody else has read these changes.
 

@@ -201,12 +201,16 @@ async fn neighbour_syncs_beside_a_silent_holder(scene: &Scene) -> Result<(), Fai
     demand(!found.is_ok_and(|bytes| *bytes != [2]), "a neighbour turned a buffered write into a hole")
 }
 
+/// The bytes are another node's, because a holder does not even ask for a claim on its own.
 async fn holder_dies_while_it_overwrites(scene: &Scene) -> Result<(), Failure> {
-    scene.holder.sync().await.expect("all is well");
-    for offset in (0..STORED).step_by(STORED as usize / 8) {
-        scene.holder.write(offset, &[3; STORED as usize / 8]).await.expect("all is well");
+    let open = async |client: &Client| client.create_path("other", Default::default()).await;
+    let (end, rival) = (STORED * 3 / 2, open(&scene.clients[1]).await.expect("all is well"));
+    rival.write_through(0, &vec![4; end as usize]).await.expect("all is well");
+    let holder = open(&scene.clients[0]).await.expect("all is well");
+    for offset in (0..end).step_by(STORED as usize / 8) {
+        holder.write(offset, &[3; STORED as usize / 8]).await.expect("all is well");
     }
-    let found = scene.without_holder(scene.rival.read(0, FRONTIER as usize)).await;
+    let found = scene.without_holder(rival.read(0, end as usize)).await;
     demand(found.is_ok(), "bytes that had been synced were lost with a node")
 }
 
