@@ -17,6 +17,7 @@ Earlier tables: [`651906b3`](where-the-time-goes-651906b3.md), 81 s and 2.6 time
    The counts cannot show whether the servers' queues still collapse, which took 1,024 mounts.
 9. At the reference size, which of six variants of read-ahead and of the question for the time brings the restart nearest its limit? Do wide claims mend the checkpoint beside eight dead servers, and does `explain` name eight slow ones?
    The wait for the time comes from queues and starved cores that one machine does not have.
+10. Now that one rank's `fsync` spares its neighbours' streams, and records have 8 MiB, do short slabs at the fan-in still lose to synchronous writes? And where does the time go at full size, with no flags?
 
 Three figures are half, 90% and all of the machines. The machines are virtual, their network is a tunnel that uses their cores, and they differ from day to day. Every row is one run.
 
