@@ -58,7 +58,6 @@ DATA = {
     "buffered-8KiB": Shape(8192, setstripe="--buffered"),
     "buffered-strided": Shape(47008, strided=True, setstripe="--buffered"),
     "buffered-alone": Shape(8192, alone=True, setstripe="--buffered"),
-    "disjoint-8KiB": Shape(8192, setstripe="--disjoint"),
 }
 ROWS = [*DATA, "names", "names-alone"]
 # These need MPI and PnetCDF, so they run only if they are named.

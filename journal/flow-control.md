@@ -2,7 +2,7 @@
 
 ## The problem
 
-With write-behind and spare seats, eight slow servers of 64 cost a checkpoint [1.6 times](where-the-time-goes.md) on separate machines, and one call took 9.7 s. A stream sent up to 24 MiB as soon as it was written, whatever its servers could take.
+With write-behind and spare seats, eight slow servers of 64 cost a checkpoint [1.6 times](where-the-time-goes-8aa250e0.md) on separate machines, and one call took 9.7 s. A stream sent up to 24 MiB as soon as it was written, whatever its servers could take.
 
 Capped links showed it more sharply: 3.1 times the limit, where synchronous calls, on somewhat faster links, took 1.2 to 1.3. The trace was a chain:
 

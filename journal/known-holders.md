@@ -2,7 +2,7 @@
 
 ## The problem
 
-At [full size](where-the-time-goes.md) a restart took 47 s for half of the clients and 61 s for nine in ten, and the last two had not finished at 130 s. Each block of read-ahead took 51 ms to look up and 57 ms more to assemble.
+At [full size](where-the-time-goes-8aa250e0.md) a restart took 47 s for half of the clients and 61 s for nine in ten, and the last two had not finished at 130 s. Each block of read-ahead took 51 ms to look up and 57 ms more to assemble.
 The lookup already brings the bytes. The second stage was long because, with [spare seats](spare-seats.md), the reader had guessed the holders wrongly, and needed a second round trip.
 
 Counting showed three more things. Six ranks shared 64 MiB, so each had one block of 4 MiB on its way. Each missing column was decoded by itself, into new memory, and then sealed.

@@ -5,7 +5,7 @@
 With untrusted clocks, the leader proves for each request that it still leads (a *muster* of the voters), and that no restored service has replaced it (a *poll* of storage servers). Two measurements showed that this broke down whenever a round trip took over 20 ms.
 
 - The scene of [EX12](bugs/EX12-slow-network-stops-names.md) delays every message by 0.8 s, and allows three calls of `mkdir` 60 s. It failed once in CI. Timed, it took 52 to 57 s: 11 or 12 round trips for each call.
-- With [16,384 ranks](where-the-time-goes.md) the mean confirmation took 115 to 390 ms, on a network whose round trip is 3.
+- With [16,384 ranks](where-the-time-goes-8aa250e0.md) the mean confirmation took 115 to 390 ms, on a network whose round trip is 3.
 
 ## Causes
 

@@ -1,6 +1,6 @@
 # Where the time went, with the first versions of claims, spare seats and lanes
 
-The [latest table](where-the-time-goes.md) has replaced this one.
+The [latest table](where-the-time-goes-8aa250e0.md) has replaced this one.
 
 **With write-behind and spare seats, 512 GiB landed in 64 s, and nine clients in ten were done at 42 s, which is 1.5 times the limit.** The bars are 60 s and 1.3, so both are missed. Both mechanisms are off by default, and the default is no faster than before.
 The table before these changes is [here](where-the-time-goes-651906b3.md): 81 s, and 2.6 times.
