@@ -12,11 +12,11 @@ FORTRAN_ROWS_PER_RANK, FORTRAN_COLUMNS = 2048, 1021
 
 def make_directory(cluster, buffered):
     """Returns its name within each mount."""
-    name = "buffered" if buffered else "default"
+    name = "buffered" if buffered else "synchronous"
     path = Path(cluster.mounts[0]) / name
     path.mkdir()
-    if buffered:
-        subprocess.run([cluster.setup.binary, "setstripe", path, "--disjoint"], check=True, stdout=subprocess.DEVNULL)
+    if not buffered:
+        subprocess.run([cluster.setup.binary, "setstripe", path, "--no-buffered"], check=True, stdout=subprocess.DEVNULL)
     return name
 
 
