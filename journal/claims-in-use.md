@@ -172,3 +172,11 @@ Before these fixes, 400 seeds with write-behind passed. After them, so did the f
 
 A flush is stamped when it is sent. So it replaced a time that another node had set after the write had returned, which independent testing, by a model, found. A change of `mtime` whose reply shows another node's writer now closes the claims, and sets the time again.
 Closing them first would need no second commit, but would cost every `cp -p` a survey. A returned write still moves `mtime` only when it is stored: the holder's answer to a `stat` has no time in it.
+
+## A fenced holder ended its own lost claim
+
+Seed 169 read zeros for a write that had returned. Its holder had been cut off and fenced, and still had the file open. It opened the file again, which made it a successor, and synced with no new write.
+A successor releases the lost bytes that follow its runs, and a client's runs dated from its first open. So the holder's own stored bytes passed for a rerun's.
+
+A client now keeps the runs since the file was last opened with a higher token, and only those end claims. The price: if a second fence comes in the middle of a rerun, its earlier runs end nothing, and the lost bytes still give `EIO`.
+The model's successor is always another node, so it could not show this, and has not been changed.

@@ -72,6 +72,9 @@ pub(crate) struct Writer {
     /// The file reaches at least this far, by the sizes that were seen and the records that were written.
     reach: Mutex<Reach>,
     pub(crate) runs: Mutex<crate::footprint::WrittenRuns>,
+    /// The highest token that the file has been opened with, and the runs since then. A fenced writer's runs end no claim, because
+    /// its own lost bytes follow them.
+    pub(crate) rerun: Mutex<(protocol::FencingToken, crate::footprint::WrittenRuns)>,
     /// See [`OwnWrites::abandoned`].
     abandoned: AtomicU64,
     /// See [`crate::File::take_overwritten`].
@@ -245,11 +248,18 @@ impl Writer {
             after: Mutex::new((generation, after)),
             reach: Mutex::default(),
             runs: Mutex::default(),
+            rerun: Mutex::default(),
             abandoned: AtomicU64::new(0),
             overwritten: AtomicU64::new(0),
             offer_backoff: Mutex::default(),
             last_full: Mutex::default(),
         }
+    }
+
+    /// Takes note of a complete record.
+    pub(crate) fn note_run(&self, generation: Generation, range: std::ops::Range<u64>) {
+        self.runs.lock().note(generation, range.clone());
+        self.rerun.lock().1.note(generation, range);
     }
 
     pub(crate) fn id(&self) -> WriterId {
@@ -363,7 +373,7 @@ impl Writer {
             match written {
                 Ok(header) => {
                     self.note_reach(Reach::from(&header));
-                    self.runs.lock().note(
+                    self.note_run(
                         header.version.generation,
                         header.end() - header.range().len() as u64..header.end(),
                     );

@@ -293,7 +293,7 @@ impl File {
                     Ok(Some((header, highest))) if header.is_release() => return Ok(highest),
                     Ok(Some((header, highest))) => {
                         writer.note_reach(Reach::from(&header));
-                        writer.runs.lock().note(generation, header.in_file());
+                        writer.note_run(generation, header.in_file());
                         writer.note_stamp(generation, header.time);
                         return Ok(highest);
                     }

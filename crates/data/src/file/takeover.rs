@@ -39,6 +39,12 @@ impl File {
     /// For a writer that the service has just admitted with this token, which is complete.
     pub fn note_opened_with(&self, token: FencingToken) {
         self.learn_token(token);
+        {
+            let rerun = &mut *self.versions().rerun.lock();
+            if token > rerun.0 {
+                *rerun = (token, Default::default());
+            }
+        }
         if token > FencingToken::default() {
             self.servers().silent_holders().note_fence(self.id(), token);
         }
@@ -53,7 +59,7 @@ impl File {
             return Ok(());
         }
         let (mut ends, is_partial) = {
-            let runs = self.versions().runs.lock();
+            let (_, runs) = &*self.versions().rerun.lock();
             (runs.ends(), runs.is_partial)
         };
         if is_partial {

@@ -98,6 +98,23 @@ fn an_allocation_within_a_silent_holders_claim_outlasts_that_claim() {
 }
 
 #[test]
+fn a_fenced_holder_that_opens_again_and_syncs_does_not_turn_its_lost_bytes_into_zeros() {
+    with_two_clients(async |site, holder, other| {
+        let fenced = open(&holder).await;
+        buffer(&fenced, 0..MIB / 2).await;
+        let successor = cut_off(site, "holder", async {
+            sleep(2 * LEASE_TIME).await;
+            open(&other).await
+        })
+        .await;
+        sleep(2 * LEASE_TIME).await;
+        assert!(fenced.sync().await.is_err());
+        let _may_report_the_loss = open(&holder).await.sync().await;
+        assert!(matches!(successor.read(WARM_UP, CALL as usize).await, Err(Error::ClaimLost(_))));
+    });
+}
+
+#[test]
 fn a_successor_knows_whether_it_writes_over_a_dead_writers_claims() {
     with_two_clients(async |site, holder, other| {
         die_while_buffering(site, &holder, 0).await;
