@@ -379,3 +379,45 @@ One trial runs on the defaults, with the strict judge, beside three frozen serve
 | The tests of the preload library, the C API and MPI, and the promise check's direct reads | They set `--direct-reads`. Their limits are unchanged. | They test the direct path with reads of 40 kB to 1 MiB, which [now go through the mount](strided-reads.md). |
 | `a_long_run_of_small_reads_is_left_to_a_mount_that_can_read_ahead` | It is now `short_reads_are_left_…`, and expects all 13 MiB through the mount, not the last 5. It adds calls of 256 KiB. | That is the new rule. |
 | The timekeeper's unit test of members that answer late | Replaced by one of the veto alone. | No spare members are asked any more. |
+
+## A second reading of the changes for the new defaults
+
+The reader, a model, wrote none of these. It read the modified and deleted lines of the tests on real processes, the service tests, `testing/`, the checker and `soak`, from `ca01291d` to `60caf4b4`.
+It ran only the stream check. It did not read the golden files, or unit tests inside the product's crates.
+
+No change lets a wrong byte through a judge. These are weaker, or now try less:
+
+| Change | Verdict |
+|---|---|
+| Trials, scenes and the first promise check are synchronous | As strict about a returned write, which is their purpose. But the shipped default now meets faults on real processes in far fewer tests: chiefly one trial, the tests of write-behind and the stream check. No scene is played with `WRITE_BEHIND`. |
+| The three tests in `applications/quotas.rs` are synchronous | Weaker. No test on real processes fills a quota under write-behind, where [it is inexact](testing-kept-streams.md#what-was-found). To mend it, run the first both ways. |
+| Those in `failed_writes.rs` are synchronous | As strict there. On the defaults, they no longer show that `fsync` reports a failed write. |
+| Those of a mount's memory and parked writes, in `trouble.rs`, `hoarders.rs` and `stalls.rs`, and the overtaking in `crowds.rs` | As strict for synchronous mounts. No test on real processes bounds a default mount's memory, or a user's share of it. The stall in `crowds.rs` runs both ways. |
+| `as_root_an_unseen_callers_truncate_cuts_what_another_mount_has_buffered` uses `--buffered` | Weaker: it passes idly. Two nodes have the file open, so nothing is buffered. To mend it, stream over 64 KiB on default mounts. That gave the right file by hand. |
+| CT11's scene has no `--disjoint` | Weaker: it is synchronous, so it has no buffer for the old run to spoil. |
+| `random_programs_are_told_the_same_…` is unchanged, on the defaults | Weaker. `run` now leaves plain writes to the mount, and direct reads alone can satisfy its last demand. To mend it, run it both ways. |
+| Tests under `run` and the C API, and the stream check, set `--direct-reads` | As strict about the direct path. Few tests take the shipped route for short reads. |
+| The simulator draws each default in half of its seeds | The same number of seeds now has half as many under the strict judge of synchronous writes, and half as many with narrow codes. Sabotages keep the strict judge, and two cues are no longer excused. |
+| The simulator's judge lets a descriptor that has gone back claim from an earlier end | Weaker, and wider than the manual, which also demands a filled gap before a skip. It excuses only `EIO`, in a harmed node's range. |
+| The stream check excuses an old job's rename or link | Wider than the manual. Any other node's open for writing counts as taking the file, even by a rank of the same job. It excuses only `EIO`. |
+| The late truncate has no run with relays; the restore on twelve servers has a short grace | Weaker, as the reading before this one says. |
+| The growth to 24 servers turns spare seats off | As strict. An even share after growth is not checked there with the shipped setting. |
+
+These are as strict as before, or stricter:
+
+| Change | Verdict |
+|---|---|
+| The deleted tests, scenes and sabotages of `--disjoint`, and its runs in `permits.rs`, `lost_buffers.rs`, `takeovers.rs` and `endings.rs` | Each needed that feature. The other runs keep their demands. |
+| `dead_writers.rs` and `times.rs` use `if_vacant` | As strict: the same faults and verdicts. |
+| The checker and `soak` lose the view `WriteOnly` | Stricter |
+| The simulator's open of an input file must explain its error | Stricter |
+| A failed flush is staged with full disks | As strict. Outages have tests of their own. |
+| The tests of sieving | Stricter: another descriptor is refused, and the unlock must fail. |
+| `fortran_direct_access_is_right` counts writes alone | Stricter about writes. It no longer demands that the reads use the mount. |
+| `short_reads_are_left_…`, and the numbers of spare seats | As strict: exact figures, for new rules. |
+| An idle file is written before its `fsync` serves as a ping | As strict |
+| FC1's scene unmounts its writer; FC8's demands health | Stricter |
+| The scene of `ClaimOverData` | As strict |
+| The stream check splits a write that its mount's death cut short | As strict. The self-test shows that the returned part may not read as zeros, and that other short writes still fail. Its bound on a claim moved by 1,000 bytes, with the write that it added. |
+| The random streams, the models of claims, the fuzzer's paths and the old kernel's checks | They only gain cases. The models' earlier rows are unchanged. |
+| The browser's helper, the watched page, the slow syncs and the removed field `usual_time` | No demand changed. |
