@@ -370,14 +370,24 @@ fn as_root_the_kernel_keeps_the_size_of_a_mapped_file_though_the_servers_stall_a
     let (writer, reader) = (with_old_bytes(&there), File::open(&here).unwrap());
     writer.set_len(FAR).unwrap();
     let mut mapper = Mapper::start(&here, libc::MAP_PRIVATE);
+    // A stall ends the mount's watch on the file's end. It then makes the size far, and lowers it again in the background.
+    let near_size = || {
+        let mut size = 0;
+        wait_until("a near size", || {
+            size = kept_size(&reader);
+            Ok(size < 3 << 61)
+        })
+        .unwrap();
+        size
+    };
     thread::scope(|scope| {
         let stats = scope.spawn(|| {
             for size in (FAR + 1..).take_while(|_| !done.load(Relaxed)) {
                 assert_eq!(mapper.look(0), "old");
                 writer.write_all_at(b"x", size).unwrap();
-                assert_eq!((reader.metadata().unwrap().len(), kept_size(&reader)), (size + 1, size + 1));
+                assert_eq!((reader.metadata().unwrap().len(), near_size()), (size + 1, size + 1));
                 writer.set_len(size).unwrap();
-                assert_eq!((reader.metadata().unwrap().len(), kept_size(&reader)), (size, size));
+                assert_eq!((reader.metadata().unwrap().len(), near_size()), (size, size));
             }
         });
         let is_caught = || {

@@ -69,7 +69,7 @@ fn as_root_a_mount_that_syncfs_does_not_reach_through_its_device_either_buffers_
     let mount = OddMount::start(&cluster, &format!("unset STRIPELINE_IGNORE_SYNCFS; {script}"));
     let script = r#""$1" setstripe --buffered "$2"; "$1" getstripe "$2""#;
     let shown = succeed(&mut shell(script, &[BINARY.as_ref(), &mount.join("file")]));
-    assert!(shown.contains("buffered, but not on this mount"), "{shown}");
+    assert!(shown.contains("on disk at once, but only on this mount"), "{shown}");
 }
 
 /// The end of its namespace writes the device back, and that waits for the dying mount unless its connections end first.

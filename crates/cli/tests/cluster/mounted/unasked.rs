@@ -71,7 +71,7 @@ fn as_root_a_mount_that_syncfs_does_not_reach_buffers_nothing_and_says_so() {
         let mount = OddMount::start(&cluster, &format!("unset STRIPELINE_IGNORE_SYNCFS; {script}"));
         let script = r#""$1" setstripe --buffered "$2"; "$1" getstripe "$2""#;
         let shown = succeed(&mut shell(script, &[BINARY.as_ref(), &mount.join(name)]));
-        assert_eq!(shown.contains("buffered, but not on this mount"), !is_buffered, "{shown}");
+        assert_eq!(shown.contains("on disk at once, but only on this mount"), !is_buffered, "{shown}");
         let log = fs::read_to_string(mount.join("../log")).unwrap();
         assert_eq!(log.contains("no write will be buffered"), !is_buffered, "{log}");
         let mut file = open(&mount.join(name));
