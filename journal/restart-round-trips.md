@@ -47,6 +47,8 @@ With packets of 1,500 bytes and the tunnel on the clients' core, the senders' pa
 
 - **A connection sleeps until much of a large frame is there** (`SO_RCVLOWAT`, in `transport/src/inbox.rs`). Servers do so too, for a checkpoint's fragments, which was not measured by itself. A frame that outlasts a tick is read as it comes, so a slow link does not look silent.
 - **A timekeeper asks only a read quorum.** The [three spare members](known-holders.md) had shown no gain, and held a fetch up for as long as 50 ms. It now picks the members whose answers have lagged least. All servers here were alike, so that choice shows nothing in these tables.
+  **That was undone,** and is kept as [a patch](quickest-clocks.patch). With it, sixteen ranks on a very slow link fetched a hot file 3.1 times, as the mean of 16 seeds, and up to 4.8 times. Without it they fetched 2.2 and up to 3.4, as before.
+  We suppose that the spare members' connections have no bytes queued, so their answers come in time. Every run on separate machines in this entry, and the full-size table of `4d9ec8f6`, had the patch.
 
 ## On separate machines
 

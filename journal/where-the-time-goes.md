@@ -34,7 +34,7 @@ Three figures are half, 90% and all of the machines. The machines are virtual, t
 
 - **The checkpoint is bound by the servers' network.** Each has 57 MiB queued toward it, and the tunnel and the kernel take nearly three times the daemon's CPU. The tail is 2.4 s. What is left is even across clients, and we take it to be our CPU beside the tunnel's.
 - **The restart waits for clocks.** Its 90% is 1.05 times plain TCP's, but we do not count the bar of 1.2 as met. Our median client beat TCP's by a fifth, so that run was no limit: one slow sender holds up equal shares.
-  At a quarter of the size, against the quicker of two TCP runs, it is 1.4 to 1.5, and 0.96 with trusted clocks. [Six variants](restart-round-trips.md) changed nothing beyond the noise.
+  At a quarter of the size, against the quicker of two TCP runs, it is 1.4 to 1.5, and 0.96 with trusted clocks. [Six variants](restart-round-trips.md) changed nothing beyond the noise. These runs asked only the quickest clocks, which has since been undone.
 
 ## A quarter of the bytes, at `564ab3e3`
 

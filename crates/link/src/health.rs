@@ -19,8 +19,6 @@ pub const LEAST_COST: usize = 4096;
 const SHUNNED: Duration = Duration::from_secs(1);
 /// What a server has said of its free room is believed for this long. One that is avoided says nothing new.
 const ROOM_MEMORY: Duration = Duration::from_secs(10);
-/// A server's lag in telling the time fades with this time constant, so that one which is passed over is tried again.
-const CLOCK_LAG_MEMORY: Duration = Duration::from_secs(30);
 /// An outlier's rate is this many times lower than the median of its group.
 const OUTLIER_FACTOR: f64 = 4.0;
 
@@ -64,8 +62,6 @@ pub struct Health {
     write_latency: Duration,
     read_latency: Duration,
     last_read: Instant,
-    /// See [`Reading::clock_lag`]. It has faded since that instant.
-    clock_lag: (Duration, Instant),
 }
 
 /// A gauge at one moment.
@@ -89,8 +85,6 @@ pub struct Reading {
     /// How long a read should take: its recent latency, plus the queue. That latency fades, so that a server that is
     /// being passed over is tried again.
     pub read_time: Duration,
-    /// How much later than the quickest server it has lately told the time, on average.
-    pub clock_lag: Duration,
 }
 
 impl Health {
@@ -111,7 +105,6 @@ impl Health {
             write_latency: Duration::ZERO,
             read_latency: Duration::ZERO,
             last_read: now,
-            clock_lag: (Duration::ZERO, now),
         }
     }
 
@@ -158,11 +151,6 @@ impl Health {
         (self.read_latency, self.last_read) = ((self.faded_read_latency(now) + took) / 2, now);
     }
 
-    /// Records how much later than the quickest server it has told the time.
-    pub fn note_clock_lag(&mut self, lag: Duration, now: Instant) {
-        self.clock_lag = ((self.faded_clock_lag(now) * 15 + lag) / 16, now);
-    }
-
     /// Counts the server as down, until its next answer.
     pub fn fail(&mut self, now: Instant) {
         self.failed = Some(now);
@@ -197,13 +185,7 @@ impl Health {
             idle,
             write_latency: self.write_latency,
             read_time: self.faded_read_latency(now) + queue_time.unwrap_or_default(),
-            clock_lag: self.faded_clock_lag(now),
         }
-    }
-
-    fn faded_clock_lag(&self, now: Instant) -> Duration {
-        let (lag, then) = self.clock_lag;
-        lag.mul_f64((-now.saturating_duration_since(then).div_duration_f64(CLOCK_LAG_MEMORY)).exp())
     }
 
     fn faded_read_latency(&self, now: Instant) -> Duration {

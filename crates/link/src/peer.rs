@@ -275,11 +275,6 @@ impl Peer {
         self.gauge.lock().read(now)
     }
 
-    /// See [`Health::note_clock_lag`].
-    pub fn note_clock_lag(&self, lag: Duration) {
-        self.gauge.lock().note_clock_lag(lag, Instant::now());
-    }
-
     /// Waits until a deferred fragment may be sent. The next one waits until the guard is dropped.
     pub async fn await_turn(self: &Arc<Self>, target: Target) -> impl Send {
         let _waiting = Waiting::begin(self.clone(), Wait::Turn);

@@ -150,8 +150,6 @@ impl Blocks {
                 self.parts.remove(&start);
             }
         }
-        // The next visit to a group then picks its servers afresh.
-        self.timekeepers.retain(|_, keeper| Arc::strong_count(keeper) > 1);
     }
 
     /// Drops these parts' timekeepers, and every block that rests on one of them.
@@ -171,13 +169,16 @@ impl Blocks {
         window: &Charge,
         range: Range<u64>,
         is_band: bool,
+        has_large_calls: bool,
     ) -> Option<()> {
         let (servers, start, length) = (file.servers(), range.start, (range.end - range.start) as usize);
         let charge = window.try_add(length)?;
         let mut buffer = charge.buffer();
         let timekeeper = match servers.options().trusts_clocks {
             true => None,
-            false => Some(self.timekeeper_of(servers, file.layout().piece_at(start).group)?),
+            false => {
+                Some(self.timekeeper_of(servers, file.layout().piece_at(start).group, has_large_calls)?)
+            }
         };
         let chunk = file.layout().chunk_at(start).start;
         let scout = self.scouts.of(chunk);
@@ -217,10 +218,17 @@ impl Blocks {
         self.parts.range(..=offset).next_back().map(|(_, part)| part).filter(|part| part.range.end > offset)
     }
 
-    fn timekeeper_of(&mut self, servers: &Servers, group: GroupId) -> Option<Arc<Timekeeper>> {
+    fn timekeeper_of(
+        &mut self,
+        servers: &Servers,
+        group: GroupId,
+        has_large_calls: bool,
+    ) -> Option<Arc<Timekeeper>> {
         match self.timekeepers.entry(group) {
             Entry::Occupied(known) => Some(known.get().clone()),
-            Entry::Vacant(new) => Some(new.insert(Arc::new(Timekeeper::choose(servers, group)?)).clone()),
+            Entry::Vacant(new) => {
+                Some(new.insert(Arc::new(Timekeeper::choose(servers, group, has_large_calls)?)).clone())
+            }
         }
     }
 }
@@ -284,14 +292,14 @@ pub(super) async fn bytes(parts: &[Part], read: &Range<u64>) -> Result<Vec<Bytes
 }
 
 async fn await_bytes(parts: &[Part], read: &Range<u64>) -> Result<Vec<Bytes>, Miss> {
-    // A group can have had two timekeepers, and their readings are of different servers.
-    let mut keepers = Vec::from_iter(parts.iter().flat_map(|part| &part.block.timekeeper));
-    keepers.dedup_by(|one, other| Arc::ptr_eq(one, other));
+    let keepers = || parts.iter().flat_map(|part| &part.block.timekeeper);
+    let asked = BTreeMap::from_iter(keepers().map(|it| (it.group(), it)));
     let fetches = || join_all(parts.iter().map(|part| part.block.fetched.clone()));
-    let timer = (!keepers.is_empty()).then(|| Stage::ReadConfirm.begin());
-    let now = join_all(keepers.iter().map(|it| it.now(fetches()))).await;
+    let now =
+        join_all(asked.into_iter().map(|(group, it)| it.now(fetches()).map(move |now| Some((group, now?)))));
+    let timer = keepers().next().map(|_| Stage::ReadConfirm.begin());
+    let now = now.await;
     drop(timer);
-    let now = now.into_iter().collect::<Option<Vec<_>>>().ok_or(Miss::Untimed)?;
     let fetched = match fetches().now_or_never() {
         Some(fetched) => fetched,
         None => {
@@ -299,12 +307,12 @@ async fn await_bytes(parts: &[Part], read: &Range<u64>) -> Result<Vec<Bytes>, Mi
             fetches().await
         }
     };
+    let now = now.into_iter().collect::<Option<BTreeMap<_, _>>>().ok_or(Miss::Untimed)?;
     let mut shares = Vec::with_capacity(parts.len());
     for (part, fetched) in parts.iter().zip(fetched) {
         let fetched = fetched.ok_or(Miss::Unfetched)?;
         if let Some((keeper, began)) = part.block.timekeeper.as_ref().zip(fetched.began.as_ref())
-            && !std::iter::zip(&keepers, &now)
-                .any(|(it, now)| Arc::ptr_eq(it, keeper) && now.is_within_term(began))
+            && !keeper.confirms(began, &now[&keeper.group()]).await
         {
             return Err(Miss::Untimed);
         }

@@ -356,7 +356,7 @@ impl Reader {
                     state.blocks.scouts.send_to(file.servers().host(), file.layout(), likely, learn);
                 }
             }
-            state.blocks.fetch(file, watch, window, range.clone(), is_band)?;
+            state.blocks.fetch(file, watch, window, range.clone(), is_band, call >= FETCH_STEP)?;
             run.fetched_to = range.end;
         }
     }

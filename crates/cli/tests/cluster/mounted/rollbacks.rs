@@ -149,12 +149,12 @@ fn as_root_an_unseen_caller_can_truncate_to_the_size_that_the_kernel_keeps() {
 
 #[test]
 fn as_root_an_unseen_callers_truncate_cuts_what_another_mount_has_buffered() {
-    let cluster = launch(&["--buffered"]);
-    let mount =
-        OddMount::start(&cluster, r#"exec unshare --pid --fork --kill-child "$2" mount --buffered "$1""#);
+    let cluster = launch(&[]);
+    let mount = OddMount::blind(&cluster);
     let [_, there] = on_both(&cluster, "file");
     let (file, mut other) = (open(&mount.join("file")), open(&there));
-    other.write_all(SLAB).unwrap();
+    // All but the first 64 KiB are written behind.
+    (0..64).for_each(|_| other.write_all(&[7; 8192]).unwrap());
     file.set_len(0).unwrap();
     other.sync_all().unwrap();
     assert_eq!(fs::read(there).unwrap(), b"");

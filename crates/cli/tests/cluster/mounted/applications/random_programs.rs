@@ -12,7 +12,7 @@ const SEEDS: u64 = 12;
 
 #[test]
 fn random_programs_are_told_the_same_and_leave_the_same_with_and_without_run() {
-    let site = Site::new();
+    let site = Site::synchronous();
     let (program, source) =
         (site.build("cc -O2 -pthread -o program $1/random_calls.c"), site.workshop.path().join("source"));
     fs::write(&source, noise(4 << 20)).unwrap();
