@@ -63,14 +63,8 @@ pub struct Options {
     /// The memory for sequential writes that return before they are stored, under [claims](protocol::claim). With `None`, every
     /// write is on the servers when it returns.
     ///
-    /// It spares a stream the wait for each call, and sends it in records of 4 MiB. It is off by default until these are mended:
-    ///
-    /// - Only a client that has it on refuses to publish a file with a lost claim, and not in a directory that it renames.
-    /// - The `fsync` of a virtual machine that was frozen notices rival writes and cuts, but not a bar whose cut is yet to come.
-    /// - Only a group's core checks its room, so a disk outside it that fills up can fail the sync instead of the write.
-    /// - A rerun that reads before it writes, as MPI-IO's data sieving does, gets `EIO` from a lost claim.
-    ///
-    /// Turn it on, on every node of a job, for checkpoints that are synced before they are relied on. See `journal/write-behind.md`.
+    /// It spares a stream the wait for each call, and sends it in large records. A mount sets it unless it is `--synchronous`.
+    /// See `journal/write-behind.md`.
     pub write_behind: Option<usize>,
     /// Read-ahead begins once a descriptor has read this many bytes in sequence. `None` switches it off.
     pub read_ahead_after: Option<u64>,
@@ -78,9 +72,8 @@ pub struct Options {
     pub read_ahead_memory: usize,
     /// The memory in which a mount keeps the bytes that it has read of files that nobody writes. With `None` it keeps only read-ahead.
     ///
-    /// It spares the servers every repeated read, and turns small reads in any order into a few large ones. It is off by default
-    /// because a fault in it would give stale bytes, and it has yet to be tested independently. Turn it on for nodes that load
-    /// software or input files from the mount. See `journal/read-cache.md`.
+    /// It spares the servers every repeated read, and turns small reads in any order into a few large ones. A mount sets it unless
+    /// it has `--no-read-cache`. See `journal/read-cache.md`.
     pub read_cache: Option<usize>,
     /// Whether this machine is never frozen with its clocks stopped, as a virtual machine can be. Only then may a read be
     /// answered from read-ahead or from the write buffer without a word from any server.
