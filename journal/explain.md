@@ -81,3 +81,9 @@ A server that is sent few bytes for its time would be a better sign. That is not
 
 It has no password, and no user may read another's reports. So it has no user, job, file or call sizes. It does have host names, which the table of busiest clients already gives as addresses, since an administrator needs those.
 Someone who can read the scheduler's queue can therefore match a row to a job.
+
+## Limits
+
+- A mount names up to 64 of a user's files in 3 s, of which 16 may be under 1 MiB. The rest are summed as `many files`.
+- The leader keeps 32,768 nodes' reports for each user, and 131,072 in all. Beyond that it drops small files, then all but 32 nodes of old checkpoints, and then the oldest. The sums and the three times stay exact.
+- Those are in its memory. A new leader gets each mount's last 512 again, so only a restart of the mounts too loses them.

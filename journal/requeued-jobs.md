@@ -83,6 +83,33 @@ No such rule exists without a restart count: [EX17](bugs/EX17-old-job-looks-like
 
 Later work: [how the mount finds a caller's run](finding-a-callers-run.md), [fences by the silent writer's step](fencing-by-step.md), and [a command that ends a run](ending-runs.md).
 
+## Who counts as a successor
+
+These are the rules at disk format 13. [The manual](../docs/SEMANTICS.md#requeued-jobs) has their summary.
+
+Within one run of a Slurm job, the step that last opened the file on the silent node decides:
+
+| The caller | Waits for that node | Fences it after its lapse |
+|---|---|---|
+| Is in the same step, and its session began no more than 4 s after that open | No | Only by a truncate |
+| Is in a later step | Yes | Yes, even beside live writers |
+| Started within 4 s of the opener, and one of the two is in no step, like `mpirun`'s ranks on the first node | No | Only by a truncate |
+| Is any other | Yes | Unless another writer is live |
+
+A lapse alone fences nothing, so a paused rank of a live job keeps its descriptors. The service tells a successor from the job's other ranks like this:
+
+| The process that took the file | The paused node's processes |
+|---|---|
+| Is in the same Slurm job step | Can do anything. |
+| Is in the same run of a Slurm job, and is an earlier step, or either is the batch script | Can do anything. |
+| Is in a session that was running already, and whose own node came back from a lapse in the last 60 s | Can do anything. |
+| Was running already, and started within 4 s of them, as a job's ranks do | Can do anything, but must reopen a fenced file before setting its attributes. Its calls do not wait for them. |
+| Started over 4 s after the node was last heard, or is [outside the mount's process namespace](../docs/SEMANTICS.md#where-the-kernels-caches-show-through) | Cannot change it. |
+| Is any other that was running already | Can write and rename it. They can empty, replace or delete it, or set its attributes, only once one of them has renamed it or opened it for writing. |
+
+A process that only opens the file, and fences nobody, counts as having started with its session. One that started during the lapse, or whose session did, also keeps what it takes later.
+A file remembers six takers, and the first after each of 18 lapses. A mount that cannot see its callers refuses them only files that it had written, or that were fenced.
+
 ## What is left
 
 - A node that returns before its lapse is a live writer, and its descriptors go on, unless Slurm has requeued their job.

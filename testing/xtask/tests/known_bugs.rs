@@ -38,12 +38,10 @@ fn readme_list() -> String {
     let mut list = String::new();
     for title in ["Data that can be lost", "Answers that can be wrong"] {
         let section = page.split("\n## ").find(|section| section.starts_with(title)).unwrap();
-        let anchor = title.to_lowercase().replace(' ', "-");
         for entry in section.split("\n\n").skip(1) {
             let parts = entry.strip_prefix("**").and_then(|entry| entry.split_once("** (["));
-            let (summary, rest) = parts.unwrap_or_else(|| panic!("this entry has no summary or id: {entry}"));
-            let id = rest.split(']').next().unwrap();
-            list += &format!("- {summary} ([{id}](docs/KNOWN-ISSUES.md#{anchor})).\n");
+            let (summary, _) = parts.unwrap_or_else(|| panic!("this entry has no summary or id: {entry}"));
+            list += &format!("- {summary}.\n");
         }
     }
     list
