@@ -23,6 +23,7 @@ class Site:
         self._events = (record / "events").open("a", buffering=1)
         self.data, self.parities, self.spares = [*map(int, code.split("+")), 0][:3]
         self.flags = flags
+        self.note("mounts", flags=flags)
         #: Held while daemons are being failed, so that only one thread does that.
         self.servers_turn = threading.Lock()
         self.cluster: Any = Cluster(servers, code, 120, 0, lambda **it: self.note("exit", **it))

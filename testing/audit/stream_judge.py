@@ -28,6 +28,8 @@ CLAIM_REACH = 64 << 20
 PAGE = 4096
 #: A lease lasts 15 s from its last renewal, which may have come some seconds before the fault.
 SHORTEST_LAPSE = 10
+#: Others give up on a writer after about 6 s of silence. TCP can need as long again as a cut lasted to get through.
+SHORTEST_SILENCE = 3
 PROMISES = {
     "W1": "every byte that is read comes from a write to that place",
     "W2": "a returned write never reads as zeros or older bytes, and no flush lands over a later change",
@@ -54,6 +56,19 @@ def without(spans: Iterable[Span], holes: Iterable[Span]) -> list[Span]:
     return left
 
 
+def is_death(fault: Entry) -> bool:
+    return "kill" in fault["kind"]
+
+
+def length(fault: Entry) -> float:
+    return float(fault["t"] - fault["t0"])
+
+
+def heard_again(fault: Entry) -> float:
+    """By when the node has reached the others, once its fault is over."""
+    return float(fault["t"] + (length(fault) if "cut" in fault["kind"] else 0) + SHORTEST_SILENCE)
+
+
 @dataclass
 class Change:
     """A write, the zeros that a truncate leaves after its size, or a run of bytes that a read has shown."""
@@ -64,6 +79,8 @@ class Change:
     call: Entry
     #: When it was known to be stored. Only a write can be stored later than it returned.
     saved: float = inf
+    #: The unbroken range of its descriptor's writes that a write is part of.
+    stream: Span = (0, 0)
 
     def __post_init__(self) -> None:
         self.t0, self.t1, self.ok = self.call["t0"], self.call["t1"], self.call["ok"]
@@ -103,8 +120,9 @@ class Changes:
 
 
 class File:
-    def __init__(self, calls: list[Entry], faults: list[Entry], reruns: list[Entry], syncfs: list[Entry]) -> None:
-        self.calls, self.faults = calls, faults
+    def __init__(self, calls: list[Entry], events: list[Entry], syncfs: list[Entry]) -> None:
+        self.calls, self.faults = calls, _of(events, "fault")
+        self.trusts_clocks = any("--trust-clocks" in it["flags"] for it in _of(events, "mounts"))
         self.by_fd = defaultdict(list)
         for call in calls:
             self.by_fd[call["fd"]].append(call)
@@ -118,7 +136,23 @@ class File:
         self.vouches = [it for it in calls if it["op"] == "vouch" and it["ok"] and not self._is_writers_sync(it)]
         for write in self.writes:
             write.saved = self._saved(write, syncfs)
-        self.claims = list(self._claims(reruns))
+        self._find_streams()
+        self.takers = [it for it in calls if "error" not in it and self._takes_the_file(it)]
+        self.claims = list(self._claims([it for it in _of(events, "rerun") if it["file"] == calls[0]["file"]]))
+
+    def _find_streams(self) -> None:
+        streams: list[list[Change]] = []
+        for write in sorted(self.writes, key=lambda it: (it.call["fd"], it.start)):
+            if not streams or (streams[-1][-1].call["fd"], streams[-1][-1].end) != (write.call["fd"], write.start):
+                streams.append([])
+            streams[-1].append(write)
+        for writes in streams:
+            for write in writes:
+                write.stream = writes[0].start, writes[-1].end
+
+    def _takes_the_file(self, call: Entry) -> bool:
+        """A truncate or an open for writing does, but not an open that only appends."""
+        return call["op"] == "truncate" or (bool(call.get("writable")) and not _of(self.by_fd[call["fd"]], "append"))
 
     def _is_writers_sync(self, call: Entry) -> bool:
         """On a node that has written the file, `fsync` of a writable descriptor speaks only for that node's writes."""
@@ -147,12 +181,17 @@ class File:
             closes = [it["t1"] for it in self.syncs[fd] if it["op"] == "close"]
             closed = closes[0] if closes and all(it.saved < inf for it in writes) else inf
             for fault in self.faults_of(writes[0].call["node"], writes[0].t0, closed):
+                if not is_death(fault) and length(fault) < SHORTEST_SILENCE:
+                    continue
                 begun = [it for it in writes if it.t0 < fault["t"]]
                 start = min((it.start for it in begun if it.saved > fault["t0"]), default=begun[-1].end)
                 # A rerun ends the claim, and so does a call that says that nothing is lost.
                 since = max(fault["t0"], begun[-1].t0)
                 ends = [it["t"] for it in reruns if it["t0"] > since]
                 ends += [it["t1"] for it in self.vouches if it["t0"] > since]
+                # A node that returns unfenced stores its bytes, even those of a program that was killed meanwhile.
+                if not is_death(fault) and not self.is_fenced(fault, inf):
+                    ends.append(heard_again(fault))
                 yield Claim(fd, start, begun[-1].end + CLAIM_REACH, fault["t0"], min([closed, *ends]))
 
     def claimed(self, call: Entry) -> Iterator[Span]:
@@ -169,19 +208,21 @@ class File:
         return [] if write.saved < call["t0"] else self.faults_of(write.call["node"], write.t0, min(write.saved, call["t1"]))
 
     def given_up(self, write: Change, call: Entry) -> float:
-        """From where on a lost write may have become a hole, because a successor wrote up to or into the lost run."""
+        """From where on a lost write may have become a hole, because a successor rewrote its stream so far and synced."""
         if not self.at_risk(write, call):
             return inf
-        return min((self._successors_end(it, call) for it in self.claims if it.fd == write.call["fd"]), default=inf)
+        claims = [it for it in self.claims if it.fd == write.call["fd"]]
+        return min((self._successors_end(it, write.stream, call) for it in claims), default=inf)
 
-    def _successors_end(self, claim: Claim, call: Entry) -> float:
+    def _successors_end(self, claim: Claim, stream: Span, call: Entry) -> float:
         def is_successor(fd: str) -> bool:
-            has_synced = any(it["t0"] < call["t1"] for it in self.syncs[fd])
-            return fd != claim.fd and self.by_fd[fd][0]["t1"] > claim.since and has_synced
+            return self.by_fd[fd][0]["t1"] > claim.since and any(it["t0"] < call["t1"] for it in self.syncs[fd])
 
-        successors = set(filter(is_successor, self.syncs))
-        ends = [it.end for it in self.writes if it.call["fd"] in successors and it.t0 < call["t1"]]
-        return min((end for end in ends if end >= claim.start), default=inf)
+        start, end = stream
+        near = [it for it in self.changes.within(start - 1, end) if not it.is_truncate]
+        rewrites = [it for it in near if it.call["fd"] != claim.fd and it.t0 < call["t1"]]
+        first = min((it.start for it in rewrites if is_successor(it.call["fd"])), default=inf)
+        return min((it.end for it in rewrites if it.end > max(first, start) and it.end >= claim.start), default=inf)
 
     def may_be_cut(self, change: Change, call: Entry) -> float:
         """The least size of the truncates that may have come between a change and the call."""
@@ -195,8 +236,9 @@ class File:
             return
         holes: list[Span] = []
         if tag == ZEROS:
-            limits = {it.call["fd"]: self.given_up(it, call) for it in {it.call["fd"]: it for it in near}.values()}
-            holes = [(max(it.start, limits[it.call["fd"]]), it.end) for it in near if self.at_risk(it, call)]
+            risked = [((it.call["fd"], it.stream), it) for it in near if self.at_risk(it, call)]
+            limits = {stream: self.given_up(it, call) for stream, it in dict(risked).items()}
+            holes = [(max(it.start, limits[stream]), it.end) for stream, it in risked]
             holes = [it for it in holes if it[0] < it[1]]
         for promise, earlier in ("W2", near), ("W3", self.shown.within(start, end)):
             for change in earlier:
@@ -238,8 +280,9 @@ class File:
     def check_error(self, call: Entry) -> Iterator[Finding]:
         op, error = call["op"], call["error"]
         own = self.faults_of(call["node"], self.by_fd[call["fd"]][0]["t0"], call["t1"])
-        if any("kill" in it["kind"] for it in own):
+        if any(map(is_death, own)):
             return
+        has_lost_hold = any(self.lost_its_hold(call["fd"], it, call["t1"]) for it in own)
         if op == "read":
             # Mappings and splices go through whole pages.
             slack = 0 if call["way"] == "pread" else PAGE
@@ -248,29 +291,62 @@ class File:
                 yield "W5", f"{error} outside any failed node's claim", call
         elif op in ("vouch", "seek"):
             is_renamed = error == "ENOENT" and call.get("way") == "rename"
-            has_cause = own or self.is_lost(0, inf, call) or self.is_old_jobs(call)
+            has_cause = has_lost_hold or self.is_lost(0, inf, call) or self.is_old_jobs(call)
             if not (is_renamed or (error == "EIO" and has_cause)):
                 yield "W6", f"{error} though nothing is lost", call
         elif op == "syncfs" and error == "EIO":
-            # As on any Linux file system, it reports a loss in any file that no `syncfs` has reported yet.
-            if not self.faults_of(call["node"], -inf, call["t1"]):
-                yield "W6", "EIO from syncfs on a node that never failed", call
-        elif not (error == "EIO" and op != "size" and any(self.lost_its_hold(call, it) for it in own)):
+            return  # It speaks for every file of its mount, so `check_syncfs` judges it.
+        elif not (error == "EIO" and op != "size" and has_lost_hold):
             yield "W6", f"{error} from {op}, though its node is sound or nobody has taken the file over", call
 
     def is_old_jobs(self, call: Entry) -> bool:
-        """Whether a program renames or links the file after a lapse in which another node took it."""
-        started = min(it["t0"] for it in self.calls if it["client"] == call["client"])
-        lapses = [it for it in self.faults_of(call["node"], started, call["t1"]) if it["t"] - it["t0"] > SHORTEST_LAPSE]
-        takers = [it for it in self.calls if it["node"] != call["node"] and (it.get("writable") or it["op"] == "truncate")]
-        return "way" in call and any(lapse["t0"] < it["t0"] < lapse["t"] for lapse in lapses for it in takers)
+        """Whether a program renames or links the file after a lapse in which a new program on another node took it."""
+        lapses = self.faults_of(call["node"], self._started(call), call["t1"])
+        return "way" in call and any(
+            taker["ok"] and self._started(taker) > lapse["t0"] and taker["t0"] < min(lapse["t"], call["t1"])
+            for lapse in lapses
+            for taker in self._takers_in(lapse)
+        )
 
-    def lost_its_hold(self, call: Entry, fault: Entry) -> bool:
-        """Whether the descriptor's lock lapsed, or another node opened the file for writing or truncated it meanwhile."""
-        if fault["t"] - fault["t0"] > SHORTEST_LAPSE and any(it["op"] == "lock" for it in self.by_fd[call["fd"]]):
+    def _started(self, call: Entry) -> float:
+        return float(next(it["t0"] for it in self.calls if it["client"] == call["client"]))
+
+    def _takers_in(self, fault: Entry) -> list[Entry]:
+        """The other nodes' calls that took the file during the fault, if that was long enough for a lapse."""
+        if length(fault) <= SHORTEST_LAPSE:
+            return []
+        others = [it for it in self.takers if it["node"] not in fault["nodes"]]
+        return [it for it in others if fault["t0"] < it["t1"] and it["t0"] < heard_again(fault)]
+
+    def is_fenced(self, fault: Entry, by: float) -> bool:
+        """A taker waits for a silent writer's lease, so one that ended before the lapse has fenced nobody."""
+        return any(it["t1"] > fault["t0"] + SHORTEST_LAPSE and it["t0"] < by for it in self._takers_in(fault))
+
+    def lost_its_hold(self, fd: str, fault: Entry, by: float) -> bool:
+        """Whether the descriptor was fenced, lost its lock, or must fear that its bytes went beneath a rival's."""
+        if self.is_fenced(fault, by):
             return True
-        rivals = [it for it in self.calls if it["node"] != call["node"] and it["t0"] < call["t1"]]
-        return any(it["t1"] > fault["t0"] and (it.get("writable") or it["op"] == "truncate") for it in rivals)
+        rivals = [it for it in self.calls if it["node"] not in fault["nodes"] and it["t0"] < by]
+        if length(fault) > SHORTEST_LAPSE and _of(self.by_fd[fd], "lock") and _of(rivals, "lock"):
+            return True
+        # A virtual machine cannot tell its pause from a freeze.
+        unsaved = [it for it in self.writes if it.call["fd"] == fd and it.t0 < heard_again(fault) and it.saved > fault["t0"]]
+        return not self.trusts_clocks and any(
+            change.call["node"] not in fault["nodes"] and fault["t0"] < change.t1 and change.t0 < min(by, heard_again(fault))
+            for write in unsaved
+            for change in self.changes.within(write.start, write.end)
+        )
+
+    def losses(self, call: Entry) -> Iterator[float]:
+        """For each descriptor of the call's mount that may have lost bytes: until when they stayed lost."""
+        node = call["node"]
+        born = max((it["t0"] for it in self.faults_of(node, -inf, call["t0"]) if is_death(it)), default=-inf)
+        for fd in {it.call["fd"] for it in self.writes if it.call["node"] == node and born < it.t0 < call["t1"]}:
+            unsaved = [it for it in self.writes if it.call["fd"] == fd and self.at_risk(it, call)]
+            faults = self.at_risk(unsaved[0], call) if unsaved else []
+            if any(self.lost_its_hold(fd, it, call["t1"]) for it in faults):
+                ends = [it.until for it in self.claims if it.fd == fd and it.since < call["t1"]]
+                yield max([*ends, *map(heard_again, faults)])
 
     def check(self) -> Iterator[Finding]:
         for call in self.calls:
@@ -313,10 +389,21 @@ def _of(entries: list[Entry], op: str) -> list[Entry]:
 def _split_by_death(call: Entry, faults: list[Entry]) -> list[Entry]:
     """The kernel sends a large write in pieces. If the mount dies between them, only the first have returned."""
     if "written" in call and (end := call["start"] + call["written"]) < call["end"]:
-        kills = [it for it in faults if "kill" in it["kind"] and call["node"] in it["nodes"]]
+        kills = [it for it in faults if is_death(it) and call["node"] in it["nodes"]]
         if any(it["t0"] < call["t1"] and call["t0"] < it["t"] for it in kills):
             return [{**call, "end": end}, {**call, "start": end, "ok": False, "error": "ECONNABORTED"}]
     return [call]
+
+
+def check_syncfs(call: Entry, files: dict[int, File], syncfs: list[Entry]) -> Iterator[Finding]:
+    """It fails while its mount's bytes are lost. As on any Linux file system, it also reports each loss at least once."""
+    file = files[call["file"]]
+    opened = file.by_fd[call["fd"]][0]["t0"]
+    if any(map(is_death, file.faults_of(call["node"], opened, call["t1"]))):
+        return
+    reports = [it["t0"] for it in syncfs if it["node"] == call["node"] and "error" in it and it["t1"] < opened]
+    if not any(until > max(reports, default=-inf) for it in files.values() for until in it.losses(call)):
+        yield "W6", "EIO from syncfs, though its mount has no loss to report", call
 
 
 def judge(calls: list[Entry], events: list[Entry]) -> Iterator[Finding]:
@@ -327,9 +414,12 @@ def judge(calls: list[Entry], events: list[Entry]) -> Iterator[Finding]:
         call.setdefault("t1", reaped.get(call["client"], inf))
         by_file[call["file"]].extend(_split_by_death(call, faults))
     syncfs = _of(calls, "syncfs")
-    for number, own in by_file.items():
-        reruns = [it for it in _of(events, "rerun") if it["file"] == number]
-        yield from File(own, faults, reruns, syncfs).check()
+    files = {number: File(own, events, syncfs) for number, own in by_file.items()}
+    for file in files.values():
+        yield from file.check()
+    for call in syncfs:
+        if call.get("error") == "EIO":
+            yield from check_syncfs(call, files, syncfs)
     for event in events:
         op = event["op"]
         if op in ("exit", "hung") or (op == "health" and not event["ok"]) or (op == "deleted" and event["says"]):

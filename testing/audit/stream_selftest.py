@@ -1,7 +1,7 @@
 """Checks that stream_judge.py accepts a sound record, and notices each way of doctoring it."""
 
 import sys
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 
 from stream_data import JUNK, decode, encode
 from stream_judge import CLAIM_REACH, Entry, judge
@@ -24,7 +24,7 @@ def read(name: str, t0: float, start: int, end: int, tag: int | None) -> Entry:
     return call(name, t0, "f2", "read", start=start, end=end, way="pread", **outcome)
 
 
-def sound() -> dict[str, Entry]:
+def death() -> dict[str, Entry]:
     """Node f0 dies with bytes 2000 to 3000 in its memory. Its neighbours live. Then the job is run again."""
     entries = [
         write("left write", 1, "f1", 0, 1000, 1),
@@ -70,7 +70,9 @@ def sound() -> dict[str, Entry]:
 
 
 #: The promise that must then be broken, the entry, and its new fields. A field of `None` is removed.
-DOCTORED: list[tuple[str, str, Entry]] = [
+Doctored = list[tuple[str, str, Entry]]
+
+AFTER_DEATH: Doctored = [
     ("W1", "look buffered", {"runs": [[2000, 3000, JUNK]]}),
     ("W1", "look buffered", {"runs": [[2000, 3000, 3]]}),
     ("W1", "look buffered", {"runs": [[2000, 3000, 7]]}),
@@ -111,12 +113,78 @@ DOCTORED: list[tuple[str, str, Entry]] = [
     ("W6", "old rename", {"client": "newcomer"}),
     ("W6", "lapse", {"t0": 15}),
     ("W6", "lapse", {"t": 15.5}),
+    ("W6", "cut truncate", {"t1": None}),
+    ("W6", "cut truncate", {"client": "left"}),
     ("W7", "health", {"ok": False}),
     ("W7", "health", {"op": "exit"}),
     ("W7", "health", {"op": "hung"}),
     ("W8", "mechanisms", {"fragments": 6000}),
     ("W8", "mechanisms", {"spare_bytes": 0}),
 ]
+
+
+def fault(name: str, kind: str, node: str, t0: float, t1: float) -> Entry:
+    return {"id": name, "op": "fault", "kind": f"mount-{kind}", "nodes": [node], "t0": t0, "t": t1}
+
+
+def silences() -> dict[str, Entry]:
+    """Four nodes fall silent in turn: f3 returns unharmed, f4 is overwritten, f5 loses a lock, and f0 is fenced."""
+    entries = [
+        {"id": "mounts", "op": "mounts", "flags": [], "t": 0},
+        write("killed write", 1, "f3", 0, 1000, 1),
+        fault("short pause", "pause", "f3", 2, 10),
+        read("look silent", 9, 0, 1000, None),
+        read("look returned", 14, 0, 1000, 1),
+        write("frozen write", 20, "f4", 1000, 2000, 2),
+        fault("freeze", "pause", "f4", 21, 23),
+        write("rival write", 22, "f1", 1500, 1600, 3),
+        call("frozen fsync", 24, "f4", "fsync", **EIO),
+        call("locker lock", 30, "f5", "lock"),
+        fault("cut", "cut", "f5", 31, 50),
+        call("asker lock", 40, "f1", "lock"),
+        call("locker close", 51, "f5", "close", **EIO),
+        write("fenced first", 100, "f0", 10_000, 11_000, 4),
+        write("fenced second", 101, "f0", 20_000, 21_000, 4),
+        call("idle open", 101, "f0", "open", writable=True),
+        fault("long pause", "pause", "f0", 102, 130),
+        {**call("heir open", 103, "f1", "open", writable=True), "t1": 118},
+        write("heir write", 119, "f1", 9000, 10_500, 5),
+        call("heir close", 120, "f1", "close"),
+        read("look hole", 121, 10_500, 11_000, 0),
+        read("look other stream", 122, 20_000, 21_000, None),
+        call("fenced close", 131, "f0", "close", **EIO),
+        call("idle close", 131, "f0", "close", **EIO),
+        call("first syncfs", 132, "f0", "syncfs", **EIO),
+        {"id": "rerun", "op": "rerun", "file": 1, "t0": 133, "t": 134},
+        call("second syncfs", 135, "f0", "syncfs", **EIO),
+        call("third syncfs", 136, "f0", "syncfs"),
+        fault("restart", "kill", "f0", 140, 141),
+    ]
+    return {it["id"]: it for it in entries}
+
+
+AFTER_SILENCES: Doctored = [
+    ("W5", "short pause", {"t0": 8}),
+    ("W5", "look returned", {"runs": None, **EIO}),
+    ("W6", "mounts", {"flags": ["--trust-clocks"]}),
+    ("W6", "rival write", {"start": 2000, "end": 2100}),
+    ("W6", "rival write", {"t0": 20, "t1": 20.5}),
+    ("W6", "asker lock", {"node": "f5"}),
+    ("W6", "cut", {"t": 40}),
+    ("W6", "heir open", {"t1": 104}),
+    ("W6", "heir open", {"writable": False}),
+    ("W6", "heir open", {"t0": 134, "t1": 135}),
+    ("W6", "heir write", {"op": "append"}),
+    ("W6", "long pause", {"t0": 121}),
+    ("W2", "heir write", {"end": 10_000, "written": 1000}),
+    ("W2", "heir write", {"start": 11_000, "end": 12_500}),
+    ("W2", "heir close", {"fd": "bystander"}),
+    ("W2", "look other stream", {"error": None, "runs": [[20_000, 21_000, 0]]}),
+    ("W6", "first syncfs", {"node": "f3"}),
+    ("W6", "third syncfs", EIO),
+    ("W6", "restart", {"t0": 134.2, "t": 134.4}),
+]
+RECORDS: list[tuple[Callable[[], dict[str, Entry]], Doctored]] = [(death, AFTER_DEATH), (silences, AFTER_SILENCES)]
 
 
 def broken(record: dict[str, Entry]) -> set[str]:
@@ -131,16 +199,17 @@ def mistakes() -> Iterator[str]:
         yield "data is not decoded to its writers"
     if any(decode(file, offset, data[:1000])[-1][2] != JUNK for file, offset in [(1, 11), (2, 10)]):
         yield "data from another offset or file passes"
-    if found := broken(sound()):
-        yield f"the sound record breaks {found}"
-    for promise, name, fields in DOCTORED:
-        record = sound()
-        record[name] = {key: it for key, it in {**record[name], **fields}.items() if it is not None}
-        if promise not in broken(record):
-            yield f"{promise} misses {name} with {fields}"
+    for sound, doctored in RECORDS:
+        if found := broken(sound()):
+            yield f"the sound record of {sound.__name__} breaks {found}"
+        for promise, name, fields in doctored:
+            record = sound()
+            record[name] = {key: it for key, it in {**record[name], **fields}.items() if it is not None}
+            if promise not in broken(record):
+                yield f"{promise} misses {name} with {fields}"
 
 
 if __name__ == "__main__":
     found = list(mistakes())
-    print("\n".join(found) or f"The judge noticed all {len(DOCTORED)} doctored records.")
+    print("\n".join(found) or f"The judge noticed all {sum(len(it) for _, it in RECORDS)} doctored records.")
     sys.exit(bool(found))
