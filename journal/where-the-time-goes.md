@@ -11,6 +11,9 @@ Earlier tables, with the first seven questions: [`651906b3`](where-the-time-goes
 9. At the reference size, which of six variants of read-ahead and of the question for the time brings the restart nearest its limit? Do wide claims mend the checkpoint beside eight dead servers, and does `explain` name eight slow ones?
    The wait for the time comes from queues and starved cores that one machine does not have.
 10. Now that one rank's `fsync` spares its neighbours' streams, and records have 8 MiB, do short slabs at the fan-in still lose to synchronous writes? And where does the time go at full size, with no flags?
+11. Does the job work in the brief's own shape, where each of 512 clients is a machine, and then on 1,000 machines? What breaks first? One machine cannot give 935 kernels, or a server that many peers' sockets and queues.
+12. Do power cuts of all servers, of writers, and of both lose a synced byte under load, with the defaults? On one machine the page cache survives a killed process, and the drives that we mock cover one disk's cache, not a whole kernel's.
+13. On the release's code, where does the time go at full size, healthy and with faults? And how do `d3afc5e`, `651906b3`, this build and the limit compare in turn, three times? Every earlier figure is one run.
 
 Three figures are half, 90% and all of the machines. The machines are virtual, their network is a tunnel that uses their cores, and they differ from day to day. Every figure is one run.
 
