@@ -12,8 +12,8 @@ from table import Rank, measure
 
 
 def tcp(site: Machines, step: str, way: str, mib: str) -> None:
-    """Each client moves `mib` for each server. A write sends each MiB to whichever server is free. A read takes equal
-    shares, because a file's bytes are where they are."""
+    """Each client moves `mib` for each server, and each MiB goes to or from whichever server is free. In equal shares,
+    one slow server would hold up every client, which a file system with parity need not do."""
     is_write, count = way == "write", int(mib)
 
     def serve(link: socket.socket) -> None:
@@ -23,24 +23,15 @@ def tcp(site: Machines, step: str, way: str, mib: str) -> None:
                 link.sendall(b"." if is_write else block)
 
     def move(link: socket.socket, tickets: Iterable[int]) -> None:
-        block, owed, depth = bytearray(MIB), 0, 1 if is_write else 4
-
-        def take_answer() -> None:
-            link.recv_into(block, 1 if is_write else MIB, socket.MSG_WAITALL)
-
+        block = bytearray(MIB)
         with link:
             for _ in tickets:
                 link.sendall(block if is_write else b".")
-                owed += 1
-                if owed == depth:
-                    take_answer()
-                    owed -= 1
-            for _ in range(owed):
-                take_answer()
+                link.recv_into(block, 1 if is_write else MIB, socket.MSG_WAITALL)
 
     def work(start: float) -> list[Rank]:
         pool = iter(range(count * len(links)))
-        threads = [threading.Thread(target=move, args=(link, pool if is_write else range(count))) for link in links]
+        threads = [threading.Thread(target=move, args=(link, pool)) for link in links]
         sleep_until(start)
         for thread in threads:
             thread.start()
