@@ -19,10 +19,12 @@ from collections import Counter
 from collections.abc import Iterator
 from concurrent.futures import ProcessPoolExecutor
 from functools import partial
+from itertools import takewhile
 
 # How many bytes of the slab have returned, and how many are synced.
 PROGRESS = struct.Struct("QQ")
 SIZES = (8192, 47_008, 1 << 20, 3_000_001)
+READ_SIZE = 1 << 20
 PAGE = 4096
 
 
@@ -77,11 +79,14 @@ def check(given: argparse.Namespace, rank: int) -> Counter[str]:
     with open(f"{given.log}/rank-{rank}", "rb") as log:
         returned, synced = PROGRESS.unpack(log.read())
     file, found = os.open(given.file, os.O_RDONLY), Counter[str]()
-    for at, want in calls(given, rank):
-        if at >= returned:
-            break
-        for verdict, length in verdicts(file, rank * given.slab + at, want):
-            found[f"{'synced' if at < synced else 'unsynced'} {verdict}"] += length
+    want = bytearray()
+    for at, data in takewhile(lambda call: call[0] < returned, calls(given, rank)):
+        want += data
+        end = at + len(data)
+        if len(want) >= READ_SIZE or end in (synced, returned):
+            for verdict, length in verdicts(file, rank * given.slab + end - len(want), bytes(want)):
+                found[f"{'synced' if at < synced else 'unsynced'} {verdict}"] += length
+            want.clear()
     os.close(file)
     return found
 
