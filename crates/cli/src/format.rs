@@ -77,7 +77,7 @@ pub fn describe_code(status: &Status) -> String {
         ));
     }
     lines.extend([
-        "A write that has returned survives the loss of any one domain.".into(),
+        "A write that has been synced survives the loss of any one domain.".into(),
         format!("Once it is on all its servers, normally within a second, it survives the loss of any {m}."),
         format!("Writes go on while {} of the domains {} down.", m - 1, if m == 2 { "is" } else { "are" }),
     ]);
