@@ -38,4 +38,4 @@ Nothing broke. All clients had opened the file after 0.6 s, and a server held 17
 
 No byte was wrong. The lost bytes show that writes really were buffered.
 
-Two mistakes of ours: the first check read in the writers' own 8 KiB calls, and ran out of time. And the reruns in place were not read back, because their overwrites in 8 KiB calls are synchronous, and took 150 to 210 s where the first writes had taken 30 to 45.
+Two mistakes of ours: the first check read in the writers' own 8 KiB calls, and ran out of time. And the reruns in place were not read back, because they ran out of time too. They took 150 to 210 s where the first writes had taken 30 to 45: overwrites are synchronous, and a quarter of the ranks make calls of 8 KiB.
