@@ -50,7 +50,7 @@ int stripeline_close(stripeline_file *file);
 /* Reads all that was asked for, unless the file ends first. */
 ssize_t stripeline_pread(stripeline_file *file, void *buffer, size_t length, uint64_t offset);
 
-/* Writes everything, or fails. When it returns the bytes are on disk, and every reader sees them. */
+/* Writes everything, or fails. When it returns every reader sees the bytes, and without STRIPELINE_WRITE_BEHIND they are on disk. */
 ssize_t stripeline_pwrite(stripeline_file *file, const void *buffer, size_t length, uint64_t offset);
 
 /* Read or write many ranges at once, and return the sum of their `done`. The ranges are in no order, and are

@@ -35,6 +35,7 @@ pub enum Code {
     SpareSeats {
         /// With `off` the code stays as it is, and `code set` can take its spare seats away
         #[arg(value_name = "on|off", action = clap::ArgAction::Set, value_parser = clap::builder::BoolishValueParser::new())]
+        #[arg(hide_possible_values = true)]
         are_wanted: bool,
         #[command(flatten)]
         admin: Admin,

@@ -116,7 +116,7 @@ pub fn of(status: &Status, survey: &ClusterSnapshot, laggards: &Laggards) -> Vec
             .servers
             .iter()
             .filter(|it| it.awaited)
-            .map(|it| awaited_advice(it.id, &it.address, status.force())),
+            .map(|it| awaited_advice(it.id, bare_address(it), status.force())),
     );
     findings.extend(crate::cluster::old_disks::finding(survey));
     let (deserted, groups) = (deserted::among(&survey.roster.groups).len(), status.groups);
@@ -159,9 +159,7 @@ pub fn of(status: &Status, survey: &ClusterSnapshot, laggards: &Laggards) -> Vec
         &|server| (server.state == ServerState::Draining).then(|| "is being drained".to_owned()),
     ];
     for remark in remarks {
-        let named = |server: &ServerStatus| {
-            Some(format!("server {} ({}) {}", server.id, server.address, remark(server)?))
-        };
+        let named = |server: &ServerStatus| Some(format!("{} {}", name(server), remark(server)?));
         findings.extend(first_few(status.servers.iter().filter_map(named)));
     }
     findings.extend(in_maintenance(status));
@@ -286,6 +284,15 @@ fn displaced(server: &ServerStatus, survey: &ClusterSnapshot) -> Option<String> 
     })
 }
 
+fn name(server: &ServerStatus) -> String {
+    format!("server {} ({})", server.id, bare_address(server))
+}
+
+/// The address, for use inside parentheses. A displaced server's is "(unknown)", which has its own.
+fn bare_address(server: &ServerStatus) -> &str {
+    server.address.trim_matches(['(', ')'])
+}
+
 fn forced_out(server: &ServerStatus, survey: &ClusterSnapshot) -> Option<String> {
     let is_forced = |group: &Group| group.seat_of(server.id).is_some_and(|seat| group.member(seat).forced);
     (survey.is_up(server.id) && survey.roster.groups_of(server.id).any(is_forced)).then(|| {
@@ -367,7 +374,7 @@ fn in_maintenance(status: &Status) -> Option<String> {
     let planned = Vec::from_iter(status.servers.iter().filter(|it| it.maintenance_seconds.is_some()));
     let seconds = planned.iter().filter_map(|it| it.maintenance_seconds).max()?;
     let (who, target) = match planned[..] {
-        [server] => (format!("server {} ({}) is", server.id, server.address), server.id.to_string()),
+        [server] => (format!("{} is", name(server)), server.id.to_string()),
         _ => (format!("{} servers are", planned.len()), "--all".to_owned()),
     };
     Some(format!(
@@ -380,7 +387,7 @@ fn catching_up(status: &Status) -> Option<String> {
     let behind: Vec<&ServerStatus> = status.servers.iter().filter(behind).collect();
     match behind[..] {
         [] => None,
-        [server] => Some(format!("server {} ({}) is catching up", server.id, server.address)),
+        [server] => Some(format!("{} is catching up", name(server))),
         _ => Some(format!("{} servers are catching up", behind.len())),
     }
 }
