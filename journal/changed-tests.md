@@ -428,3 +428,16 @@ Three more changed after the first full run, and **have had no second reader:**
 |---|---|
 | Two that read `getstripe` on a mount that `syncfs` does not reach | They expect its new words. |
 | `…keeps_the_size_of_a_mapped_file_though_the_servers_stall…` | Under load it failed 4 times in 30 with the code of `ca01291d`, and 2 in 17 now, on a far size. By reading, the stall ends the mount's watch, which makes the size far by design until it has caught up. The test now waits for a near size, which must be exact at once. That is weaker by the wait. It passed 30 of 30. |
+
+## The simulator's judge of streams
+
+The first four changes are stricter. The last two excuse more, each only what the manual states.
+
+| Excuse | Before | Now |
+|---|---|---|
+| `EIO` on a lost claim, and a size that covers one | Any fault of the holder before its sync, however brief or long ago. With a short deadline, also any fault of a server. Any full disk. | The holder died, could have lost its lease, or met full disks for a whole deadline. A fault that passes excuses an `EIO` only around that call, and with the shipped deadline only if it is the holder's own and lasts 2.2 s. |
+| A time-out beside a silent holder | Any call on the file | A write must meet the claim, and a read the claim or the file's end. |
+| Claimed gaps | Any descriptor that had gone back in the file | One that has written into bytes that it had skipped, or has skipped a sixteenth of a write at most |
+| An overtaken write | Any buffered write of a harmed node to that file | That byte, another client's change to it, untrusted clocks, and a fault before the sync |
+| Which sync closes a write's claims | Any on its node, until one had failed | Not one whose descriptor was opened after the node could have been fenced. A fenced run loses what it had not synced, and only its own descriptors are told. Seeds 1000504, 1001051 and 1001499 were false alarms. |
+| Gaps after a tiny skip | Only if the descriptor had gone back | Also if it had only read, as the client has it |

@@ -269,14 +269,13 @@ impl Excuses {
 
     /// Whether a client may have lost its lease after `since`.
     pub(crate) fn may_have_lapsed(&self, machine: &Arc<str>, since: Duration) -> bool {
-        let is_restore = |it: &Episode| {
-            it.target == Target::History && it.ended.is_none_or(|end| end + AFTERMATH >= since)
-        };
-        let was_restored = self.episodes.lock().iter().any(is_restore);
-        was_restored
-            || self
-                .disturbed_for(&Target::Client(machine.clone()), since)
-                .is_some_and(|time| time >= SHORTEST_LAPSE)
+        self.may_have_lapsed_in(machine, since..Duration::MAX)
+    }
+
+    /// The same for a span of time.
+    pub(crate) fn may_have_lapsed_in(&self, machine: &Arc<str>, span: Range<Duration>) -> bool {
+        self.was_disturbed(&Target::History, span.clone())
+            || self.disturbed_in(&Target::Client(machine.clone()), span) >= Some(SHORTEST_LAPSE)
     }
 
     /// Whether a server has been forced out since the call's file was created or emptied, or this byte of it was stored.
@@ -312,15 +311,20 @@ impl Excuses {
 
     /// For how long in all the faults that were felt after `since` have lasted. `None` if there was none.
     fn disturbed_for(&self, target: &Target, since: Duration) -> Option<Duration> {
-        let (now, episodes) = (self.world.elapsed(), self.episodes.lock());
+        self.disturbed_in(target, since..Duration::MAX)
+    }
+
+    /// The same for those that were felt in a span of time, up to its end.
+    pub(crate) fn disturbed_in(&self, target: &Target, span: Range<Duration>) -> Option<Duration> {
+        let (until, episodes) = (self.world.elapsed().min(span.end), self.episodes.lock());
         let is_staged = |it: &Episode| {
             it.target == Target::Everything && !matches!(target, Target::Space | Target::Force)
         };
         let aimed = episodes.iter().filter(|it| it.target == *target || is_staged(it));
-        let spans = aimed.map(|episode| episode.began..episode.ended.unwrap_or(now));
-        spans
-            .filter(|span| span.end + AFTERMATH >= since)
-            .map(|span| span.end - span.start)
+        aimed
+            .map(|episode| episode.began..episode.ended.map_or(until, |ended| ended.min(until)))
+            .filter(|fault| fault.start <= fault.end && fault.end + AFTERMATH >= span.start)
+            .map(|fault| fault.end - fault.start)
             .reduce(|a, b| a + b)
     }
 
@@ -372,7 +376,7 @@ pub(crate) fn opens_of<'a>(history: &'a History, from: &'a str, began: Duration)
     opens
 }
 
-fn writes_to(event: &Event, file: u64, byte: u64) -> bool {
+pub(crate) fn writes_to(event: &Event, file: u64, byte: u64) -> bool {
     matches!(event.call, Call::Write { file: written, offset, len, .. } if written == file && (offset..offset + len).contains(&byte))
 }
 

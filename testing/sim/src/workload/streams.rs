@@ -5,18 +5,20 @@
 //! assumes that a run of writes may have claimed every vacant byte after its start.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::time::Duration;
 
 use checker::{Call, Event, Leeway, Outcome, Reservation};
 use client::namespace::Access;
 use client::{Error, Handle};
 use protocol::claim::CHUNKS_AHEAD_MAX;
+use protocol::overlap;
 use protocol::watch::SERVER_TERM;
 use simhost::Dice;
 use tokio::time::sleep;
 
 use super::{Deed, Ledger, Worker, Workload};
-use crate::excuses::{Target, effective_since, opens_of};
+use crate::excuses::{Target, effective_since, opens_of, writes_to};
 
 /// What the history does not say about streams. Writes go by their stamps.
 #[derive(Default)]
@@ -26,12 +28,34 @@ pub(super) struct Streams {
     sequels: BTreeMap<u64, u64>,
     /// The writes that returned from memory.
     buffered: BTreeSet<u64>,
-    /// The descriptors that have written before the end of an earlier write of theirs.
-    gone_back: BTreeSet<u64>,
-    /// Where each descriptor's writes have ended.
-    ends: BTreeSet<(u64, u64)>,
+    /// What each descriptor has written.
+    trails: BTreeMap<u64, Trail>,
     /// The descriptors that only read. Their syncs vouch for every node's writes.
     readers: BTreeSet<u64>,
+}
+
+/// One descriptor's writes.
+#[derive(Default)]
+struct Trail {
+    ends: BTreeSet<u64>,
+    /// The bytes that it has jumped over, each time that it went beyond its furthest write.
+    jumps: Vec<Range<u64>>,
+    /// Whether it has written into a jump, or made a tiny one. Only then may its claims cover bytes that it skips.
+    skips: bool,
+}
+
+impl Trail {
+    /// Takes note of a write. If that may go on with a run, returns where its claims begin at the earliest.
+    fn note(&mut self, write: Range<u64>, chunk: u64) -> Option<u64> {
+        let jump = self.ends.last().map(|&reach| reach..write.start).filter(|jump| !jump.is_empty());
+        self.skips |= self.jumps.iter().any(|jump| overlap(jump, &write).is_some())
+            || jump.as_ref().is_some_and(|jump| (jump.end - jump.start) * 16 <= write.end - write.start);
+        self.jumps.extend(jump);
+        let first = write.start.saturating_sub(if self.skips { chunk } else { 0 });
+        let earlier = self.ends.range(first..=write.end).next().copied();
+        self.ends.insert(write.end);
+        earlier.map(|end| end.min(write.start))
+    }
 }
 
 impl Worker {
@@ -117,18 +141,10 @@ impl Worker {
         let ledger = &self.workload.0.ledger;
         {
             let streams = &mut ledger.lock().streams;
-            let beyond = (self.descriptor, offset + 1)..=(self.descriptor, u64::MAX);
-            streams.gone_back.extend(streams.ends.range(beyond).next().map(|_| self.descriptor));
-            // Only a descriptor that has gone back may go on from an end within the write, or up to a chunk before it.
-            let (first, last) = match streams.gone_back.contains(&self.descriptor) {
-                true => {
-                    (offset.saturating_sub(self.workload.0.plan.chunk.into()), offset + bytes.len() as u64)
-                }
-                false => (offset, offset),
-            };
-            let earlier = streams.ends.range((self.descriptor, first)..=(self.descriptor, last)).next();
-            streams.sequels.extend(earlier.map(|&(_, end)| (stamp, end.min(offset))));
-            streams.ends.insert((self.descriptor, offset + bytes.len() as u64));
+            let (trail, chunk) =
+                (streams.trails.entry(self.descriptor).or_default(), self.workload.0.plan.chunk);
+            let claimed_from = trail.note(offset..offset + bytes.len() as u64, chunk.into());
+            streams.sequels.extend(claimed_from.map(|from| (stamp, from)));
         }
         if !handle.stream(offset, bytes).await? {
             return handle.write_through(offset, bytes).await;
@@ -163,8 +179,8 @@ impl Worker {
                     self.workload.0.world.elapsed() - began >= self.workload.0.plan.deadline * 9 / 10;
                 has_waited && judge.may_await_a_holder(call, began)
             }
-            (Error::ClaimOvertaken(_), _) => {
-                self.file().is_some_and(|(_, file)| judge.may_be_overtaken(self.number, file))
+            (&Error::ClaimOvertaken(byte), _) => {
+                self.file().is_some_and(|(_, file)| judge.may_be_overtaken(self.number, file, byte))
             }
             _ => false,
         }
@@ -237,7 +253,9 @@ impl<'a> Judge<'a> {
             let until = synced.map_or(u64::MAX, |sync| sync.end);
             let has_no_claim =
                 claimer.event.is_definite() && !claimer.is_buffered && claimer.claimed_until == claimer.end;
-            if has_no_claim || !self.is_harmed(&claimer, until) {
+            let is_harmed = self.may_be_abandoned(&claimer, until)
+                || self.may_seem_dead(claimer.event.client, claimer.event.start..until);
+            if has_no_claim || !is_harmed {
                 return Leeway::default();
             }
             let made_by = until.min(self.ledger.death_of(claimer.event.client).unwrap_or(u64::MAX));
@@ -252,7 +270,7 @@ impl<'a> Judge<'a> {
     }
 
     /// Whether a call that `began` then may find this byte of a file lost. That takes an unsynced stream which began before
-    /// the byte, on a node that has come to harm. And nobody may have been told that the byte is stored.
+    /// the byte, on a node that has abandoned it, or seems dead during this very call. And nobody may have been told that the byte is stored.
     pub(super) fn may_be_lost(&self, file: u64, byte: u64, began: u64) -> bool {
         let is_cut_off = |claimer: &Claimer| {
             self.done_between(claimer.event.end, began).any(|it| {
@@ -265,7 +283,8 @@ impl<'a> Judge<'a> {
             let until = self.own_sync(&claimer).map_or(u64::MAX, |sync| sync.end);
             (claimer.file, until >= began, is_cut_off(&claimer)) == (file, true, false)
                 && (claimer.claimed_from..claimer.claimed_until).contains(&byte)
-                && self.is_harmed(&claimer, until)
+                && (self.may_be_abandoned(&claimer, until)
+                    || self.may_seem_dead(claimer.event.client, began..until))
         };
         self.events().filter_map(|it| self.claimer(it)).any(may_hold_it) && !self.is_stored(file, byte, began)
     }
@@ -292,14 +311,43 @@ impl<'a> Judge<'a> {
         };
         self.events().filter_map(|it| self.claimer(it)).any(|it| {
             let is_open = self.own_sync(&it).is_none_or(|sync| Duration::from_nanos(sync.end) >= began);
-            is_its_file(it.file) && is_open && is_silent(it.event.client)
+            is_its_file(it.file) && is_open && is_silent(it.event.client) && self.may_meet(call, began, &it)
         })
     }
 
-    /// Whether a client may be told that it was frozen beneath another's change.
-    pub(super) fn may_be_overtaken(&self, client: u32, file: u64) -> bool {
-        let claimers = self.events().filter(|it| it.client == client).filter_map(|it| self.claimer(it));
-        claimers.filter(|it| it.file == file && it.is_buffered).any(|it| self.is_harmed(&it, u64::MAX))
+    /// Whether a call wants claimed bytes, or the file's end. A write needs only its own bytes, and so does a read of stored ones.
+    fn may_meet(&self, call: &Call, began: Duration, claimer: &Claimer) -> bool {
+        let meets =
+            |offset: u64, len: u64| offset < claimer.claimed_until && claimer.claimed_from < offset + len;
+        match *call {
+            Call::Write { offset, len, .. } => meets(offset, len),
+            Call::Read { file, offset, len } => {
+                meets(offset, len)
+                    || !self.is_stored(file, (offset + len).saturating_sub(1), began.as_nanos() as u64)
+            }
+            _ => true,
+        }
+    }
+
+    /// Whether a client may be told that its buffered write of this byte lies beneath another's change. It must have had a
+    /// reason to fear a freeze, before it had synced the write.
+    fn may_be_overtaken(&self, client: u32, file: u64, byte: u64) -> bool {
+        let changes_it = |it: &Event| match it.call {
+            Call::Truncate { file: cut, size } => cut == file && size <= byte,
+            _ => writes_to(it, file, byte),
+        };
+        let (own, plan) =
+            (Target::Client(self.ledger.clients[client as usize].clone()), &self.workload.0.plan);
+        let is_in_doubt = |write: Claimer| {
+            let until = self.own_sync(&write).map_or(u64::MAX, |sync| sync.end);
+            let span = Duration::from_nanos(write.event.start)..Duration::from_nanos(until);
+            let was_felt = |target| self.workload.excuses().disturbed_in(target, span.clone()).is_some();
+            write.is_buffered && (was_felt(&own) || was_felt(&Target::Daemons))
+        };
+        let writes = self.events().filter(|it| it.client == client && writes_to(it, file, byte));
+        !plan.trusts_clocks
+            && writes.filter_map(|it| self.claimer(it)).any(is_in_doubt)
+            && self.events().any(|it| it.client != client && changes_it(it))
     }
 
     /// Whether a write to the byte was known to be on the servers by time `at`, and no truncate can have cut it off.
@@ -344,7 +392,7 @@ impl<'a> Judge<'a> {
     /// The first sync that has closed the claims of this write.
     ///
     /// Any sync on its node waits for those. But once a sync there has failed, or the file has been emptied, a descriptor that
-    /// is opened later is not told of the loss.
+    /// is opened later is not told of the loss. Nor is one that was opened after its node had abandoned them.
     fn own_sync(&self, claimer: &Claimer) -> Option<&'a Event> {
         let (write, file) = (claimer.event, claimer.file);
         let is_own_sync = |it: &Event| it.call == Call::Sync { file } && it.client == write.client;
@@ -353,8 +401,12 @@ impl<'a> Judge<'a> {
                 && (is_own_sync(it) && !it.is_definite() || it.call == Call::Truncate { file, size: 0 })
         };
         let forgotten = self.events().find(forgets).map_or(u64::MAX, |it| it.start);
+        let would_be_told = |sync: &Event| {
+            let opened = self.opened(sync).unwrap_or(sync.start);
+            sync.end < forgotten && (opened < write.start || !self.may_be_abandoned(claimer, opened))
+        };
         self.done_between(write.end, u64::MAX).find(|it| {
-            is_own_sync(it) && (it.end < forgotten || self.descriptor(it) == self.descriptor(write))
+            is_own_sync(it) && (self.descriptor(it) == self.descriptor(write) || would_be_told(it))
         })
     }
 
@@ -362,31 +414,41 @@ impl<'a> Judge<'a> {
     /// the write, on a node that has written up to it, or into it.
     fn takeover(&self, lost: &Claimer) -> Option<u64> {
         let is_rerun = |sync: &&Event| {
-            let opened = self
-                .ledger
-                .opens
-                .get(&self.descriptor(sync))
-                .map(|&nth| self.ledger.history.events()[nth].end);
             let leads_up_to_it = |it: &Event| {
                 matches!(it.call, Call::Write { file, offset, .. } if file == lost.file && offset < lost.end)
                     && it.client == sync.client
                     && it.start < sync.end
             };
             sync.call == Call::Sync { file: lost.file }
-                && opened.is_some_and(|opened| opened > lost.event.start)
+                && self.opened(sync).is_some_and(|opened| opened > lost.event.start)
                 && self.events().any(leads_up_to_it)
         };
         self.events().filter(|_| lost.claimed_until > lost.end).find(is_rerun).map(|sync| sync.start)
     }
 
-    /// Whether its node may have died, been cut off or failed a flush, from the write until that time.
-    fn is_harmed(&self, claimer: &Claimer, until: u64) -> bool {
+    /// Whether its node may have given up its claims for good before `until`. A live node does so only if it has been fenced,
+    /// or if its servers have stayed full for a whole deadline. It outwaits any outage.
+    fn may_be_abandoned(&self, claimer: &Claimer, until: u64) -> bool {
         let (client, excuses) = (claimer.event.client, self.workload.excuses());
-        let (machine, since) =
-            (&self.ledger.clients[client as usize], Duration::from_nanos(claimer.event.start));
+        let span = Duration::from_nanos(claimer.event.start)..Duration::from_nanos(until);
         self.ledger.death_of(client).is_some_and(|death| death < until)
-            || excuses.was_disturbed(&Target::Client(machine.clone()), since..Duration::from_nanos(until))
-            || excuses.may_have_failed_a_write(machine, since, &self.workload.0.plan)
+            || excuses.may_have_lapsed_in(&self.ledger.clients[client as usize], span.clone())
+            || excuses.disturbed_in(&Target::Space, span) >= Some(self.workload.0.plan.deadline * 9 / 10)
+    }
+
+    /// Whether a live node may have been taken for dead at some time in this span.
+    ///
+    /// With the shipped deadline that takes a fault of its own, which outlasts its sessions. A client with a short deadline
+    /// gives a holder only a part of that to flush, so there any delay is enough.
+    fn may_seem_dead(&self, client: u32, span: Range<u64>) -> bool {
+        let (plan, own) =
+            (&self.workload.0.plan, Target::Client(self.ledger.clients[client as usize].clone()));
+        let span = Duration::from_nanos(span.start)..Duration::from_nanos(span.end);
+        let lasted = |target| self.workload.excuses().disturbed_in(target, span.clone());
+        match plan.is_patient() {
+            true => lasted(&own) >= Some(SERVER_TERM),
+            false => lasted(&own).or(lasted(&Target::Daemons)).is_some() || plan.is_sluggish(),
+        }
     }
 
     fn may_follow_a_thaw(&self, claimer: &Claimer) -> bool {
@@ -417,6 +479,11 @@ impl<'a> Judge<'a> {
     fn descriptor(&self, event: &Event) -> u64 {
         let nth = self.ledger.history.events().partition_point(|it| it.start < event.start);
         self.ledger.callers[nth].descriptor
+    }
+
+    /// When the open of a call's descriptor returned. `None` for a second descriptor that only reads.
+    fn opened(&self, event: &Event) -> Option<u64> {
+        self.ledger.opens.get(&self.descriptor(event)).map(|&nth| self.ledger.history.events()[nth].end)
     }
 
     fn is_by_reader(&self, event: &Event) -> bool {
