@@ -73,6 +73,21 @@ We did not time a rename. These limits remain:
 
 A client that ends waits for one deadline, and then gives its flushes up and reports the loss. A waiting call gets at least 4.7 s, whatever its deadline, because a stream's end may have to outwait a silent reader.
 
+## A live holder stays in sight
+
+**The problem.** A reader took a holder for dead once no member had had a session with it for 4 s. But a restart, a reset or a new epoch ends a live holder's sessions, and it began no new ones.
+We had assumed that 4 s were enough to flush. They are not if enough servers are back for a read but not for a write, or if the flush is slow. Reads then gave `EIO`, and sizes covered the whole claim, even on the holder's own node.
+The simulator met that twice in 4,000 seeds (1000406 and 1003159), each time after a blackout. No byte was lost.
+
+| Option | Verdict |
+|---|---|
+| Count the silence only while a write quorum answers | It leaves the slow flush, and a dead holder's file would have no size in a degraded group. |
+| Ask the metadata service whether the holder's lease stands | Reads ask nothing of the service. |
+| **The holder has the members watch its open claims again** | Chosen. It is the request that reserves a claim, with no test of vacancy. It is sent only after a session has ended, and only to members without one. |
+
+The new sessions give no right to buffer and confirm no write, so no rule of the models changes. There a reader's recall is only a hint.
+The price: while a holder lives and cannot flush, readers of its bytes wait up to their deadline, and no longer fail after 4 s.
+
 ## The holder forgets its own losses
 
 A failed flush used to go into the list of lost ranges that [permits](permits.md) need. Independent testing cut a node off, reran its job elsewhere and brought the node back: it could not read the sound file, and would not have until someone emptied it.

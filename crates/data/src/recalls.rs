@@ -19,7 +19,7 @@ use crate::round::Attempts;
 use crate::{Result, Servers};
 
 /// A claim counts as lost once no member has had a session with its holder for this long. A new epoch ends a live holder's
-/// sessions too, and this is its time to flush.
+/// sessions too, and this is its time to begin new ones.
 const HOLDER_SILENCE_MAX: Duration = Duration::from_secs(4);
 /// How long a recall waits for the members that have not answered.
 const RECALL_TIMEOUT: Duration = Duration::from_millis(500);

@@ -320,6 +320,14 @@ impl Watch {
         self.cache.evictions.load(SeqCst)
     }
 
+    /// Whether a server has accepted it, in a session that has not ended.
+    pub(crate) fn stands_at(&self, server: ServerId) -> bool {
+        let state = self.watcher.0.lock();
+        let asker =
+            state.sessions.get(&(server, self.kind)).and_then(|session| session.watches.get(&self.id));
+        asker.is_some_and(|asker| asker.has_relied)
+    }
+
     pub(crate) fn for_read(&self, file: &File) -> Watching<'_> {
         let own = file.own_writes();
         let own = if self.hears_own_writes { OwnWrites { abandoned: u64::MAX, ..own } } else { own };
@@ -398,11 +406,12 @@ impl Watching<'_> {
         peer: &Arc<Peer>,
         group: GroupId,
         header: Header,
+        is_stored: bool,
     ) -> BoxFuture<'static, Result<(Vacancy, SessionTerm), RpcError>> {
         let (watcher, key) = (self.watch.watcher.clone(), (peer.server(), self.watch.kind));
         self.ask(servers, peer, move |peer, watch| {
             let session = watcher.0.lock().sessions.get(&key).map(|it| (it.id, it.term.clone()));
-            let reply = peer.call(Reserve { group, header, watch }, Bytes::new());
+            let reply = peer.call(Reserve { group, header, watch, is_stored }, Bytes::new());
             async move {
                 let (_, term) = session.filter(|(id, _)| *id == watch.session).ok_or(Refusal::NotReady)?;
                 Ok((reply.await?.0, term))

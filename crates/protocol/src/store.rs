@@ -384,6 +384,9 @@ pub struct Reserve {
     pub header: Header,
     /// The holder's watch, of [`crate::watch::Kind::Claim`].
     pub watch: Wanted,
+    /// Whether the claim is stored already, and its holder has lost its session with this member. The member then watches the whole
+    /// range again and finds nothing vacant. That gives no right to buffer, and only shows readers that the holder lives.
+    pub is_stored: bool,
 }
 
 /// The answer to a [`Reserve`].

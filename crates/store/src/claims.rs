@@ -11,7 +11,7 @@ const ROOM_MARGIN: u64 = 4;
 
 impl Server {
     /// The answer waits for no disk, because a restart ends the watch, and the record is checked for vacancy again.
-    pub(crate) fn reserve(&self, Reserve { group, header, watch }: Reserve) -> Answer<Vacancy> {
+    pub(crate) fn reserve(&self, Reserve { group, header, watch, is_stored }: Reserve) -> Answer<Vacancy> {
         if header.claim_terms().is_none() {
             return Err(Refusal::Invalid("only a claim can be reserved".into()));
         }
@@ -24,7 +24,7 @@ impl Server {
             let each = u64::from(range.end).div_ceil(member.group.code.k() as u64);
             let has_room = room > ROOM_MARGIN * each * (self.watches.lock().claims_max() as u64 + 1)
                 || sabotaged(Sabotage::ClaimWithoutRoom);
-            let end = match has_room && !shard.is_barred(header.file)? {
+            let end = match !is_stored && has_room && !shard.is_barred(header.file)? {
                 true => shard
                     .vacant_until(&header)?
                     .min(member.term.intents.first_within(&header).unwrap_or(range.end)),
@@ -32,6 +32,7 @@ impl Server {
             };
             let vacancy =
                 Vacancy { standing: ack.standing, end, highest: ack.highest.upper_bound(ack.floor) };
+            let end = if is_stored { range.end } else { end };
             if end == range.start {
                 return Ok(Ok(vacancy));
             }

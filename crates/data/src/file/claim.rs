@@ -8,10 +8,10 @@
 use std::ops::Range;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
-use futures::future::{BoxFuture, ready};
+use futures::future::{BoxFuture, join_all, ready};
 use futures::{FutureExt, StreamExt};
 use layout::{Piece, Stripe};
 use link::MetaError;
@@ -41,6 +41,8 @@ use crate::{Cache, Cause, Error, Result, Watch, WriteOrder};
 const CLAIM_STEP_TIMEOUT: Duration = Duration::from_secs(10);
 /// A holder that has writes prolongs a session once this much of its term has passed. The rest is for the round trip.
 const PROLONG_AFTER: Duration = Duration::from_millis(600);
+/// How often a holder looks whether a claim that it has not closed yet has lost sessions: see [`Claim::stay_in_sight`].
+const IN_SIGHT_PERIOD: Duration = Duration::from_millis(500);
 /// A flush that has found its servers full tries again after this long.
 const FULL_PAUSE: Duration = Duration::from_secs(1);
 
@@ -51,7 +53,7 @@ pub struct Claim {
     roster: Arc<GroupConns>,
     header: Header,
     grant: Arc<Grant>,
-    _watch: Arc<Watch>,
+    watch: Arc<Watch>,
     /// The last number of its band that has been used.
     band: AtomicU32,
     /// How many of its bytes have been neither flushed nor released.
@@ -177,7 +179,7 @@ impl File {
             let (group, header, sessions) = (roster.group.id, wanted.clone(), sessions.clone());
             // A narrow rival meets only the core, so no other member's session gives any right.
             let is_in_core = code.core().has_seat(seat);
-            let reply = watch.for_read(self).reserve(servers, roster.peer(seat), group, header);
+            let reply = watch.for_read(self).reserve(servers, roster.peer(seat), group, header, false);
             round.expect(seat, async move {
                 let (vacancy, term) = reply.await?;
                 sessions.lock()[seat.index()] = is_in_core.then_some(term);
@@ -218,7 +220,7 @@ impl File {
             self.claim_header(roster.group.epoch, stripe, ClaimTerms { end, token, anchor }, highest);
         grant.version.get_or_init(|| header.version);
         let (file, roster, band, open) = (self.clone(), roster.clone(), 0.into(), 0.into());
-        Ok(Some(Claim { file, roster, header, grant, _watch: watch, band, open }))
+        Ok(Some(Claim { file, roster, header, grant, watch, band, open }))
     }
 
     fn claim_header(&self, epoch: Epoch, stripe: Stripe, terms: ClaimTerms, above: Version) -> Header {
@@ -370,6 +372,7 @@ impl Claim {
     pub fn store(self: &Arc<Self>) -> impl Future<Output = bool> + Send + use<> {
         self.open.store(self.header.range().len() as u64, SeqCst);
         self.file.shared.unfinished.fetch_add(1, SeqCst);
+        self.file.servers().host().detach(Self::stay_in_sight(Arc::downgrade(self)));
         let claim = self.clone();
         async move {
             let Self { file, roster, header, grant, .. } = &*claim;
@@ -383,6 +386,32 @@ impl Claim {
             grant.is_complete.store(is_complete, SeqCst);
             is_complete
         }
+    }
+
+    /// Has the members watch the claim again whenever its sessions have ended, for as long as it has open bytes.
+    ///
+    /// A restart, a reset or a new epoch ends a live holder's sessions, and its flush may then take long, or wait for a write quorum
+    /// while reads already work. Readers would take the holder for dead meanwhile, and give `EIO` and sizes that are too large.
+    async fn stay_in_sight(claim: Weak<Self>) {
+        loop {
+            let reminders = match claim.upgrade().filter(|claim| claim.open.load(SeqCst) > 0) {
+                Some(claim) => claim.remind_members(),
+                None => return,
+            };
+            futures::join!(timeout(IN_SIGHT_PERIOD, join_all(reminders)).map(drop), sleep(IN_SIGHT_PERIOD));
+        }
+    }
+
+    /// A reminder that fails is sent again in the next period.
+    fn remind_members(&self) -> Vec<impl Future<Output = ()> + use<>> {
+        let (servers, group) = (self.file.servers(), self.roster.group.id);
+        let has_lost_a_session = self.grant.sessions.lock().iter().any(|term| term.renewed().is_over);
+        let Some(Ok(roster)) = has_lost_a_session.then(|| servers.roster(group)) else { return Vec::new() };
+        let header = Header { epoch: roster.group.epoch, ..self.header.clone() };
+        let peers = roster.group.code.core().seats().map(|seat| roster.peer(seat));
+        let remind =
+            |peer| self.watch.for_read(&self.file).reserve(servers, peer, group, header.clone(), true);
+        peers.filter(|peer| !self.watch.stands_at(peer.server())).map(|peer| remind(peer).map(drop)).collect()
     }
 
     /// Whether a write may be accepted at this file offset, or anywhere after it in the claim.

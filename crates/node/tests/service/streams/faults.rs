@@ -206,6 +206,19 @@ fn buffered_bytes_outlast_an_outage_of_any_length_and_only_the_calls_that_wait_f
 }
 
 #[test]
+fn a_live_holder_that_has_lost_its_sessions_is_waited_for_however_slow_its_flush() {
+    with_two_clients(async |site, holder, other| {
+        let (file, node) = (open(&holder).await, site.world.node("holder"));
+        let reader = other.open_for(file.id(), Access::READ).await.unwrap();
+        buffer(&file, 0..2 * MIB).await;
+        node.set_link_rate(Some(MIB / 8));
+        node.reset_connections(1.0);
+        assert_same(&reader.read(MIB, 9).await.unwrap(), &pattern(0, MIB..MIB + 9));
+        assert_eq!(reader.measure().await.unwrap().size, 2 * MIB);
+    });
+}
+
+#[test]
 fn a_client_that_ends_during_an_outage_gives_its_buffered_bytes_up_at_the_deadline() {
     with_two_clients(async |site, _, other| {
         let hasty = site.client_with("hasty", Options { deadline: seconds(5), ..write_behind() }).await;
