@@ -441,3 +441,15 @@ The first four changes are stricter. The last two excuse more, each only what th
 | An overtaken write | Any buffered write of a harmed node to that file | That byte, another client's change to it, untrusted clocks, and a fault before the sync |
 | Which sync closes a write's claims | Any on its node, until one had failed | Not one whose descriptor was opened after the node could have been fenced. A fenced run loses what it had not synced, and only its own descriptors are told. Seeds 1000504, 1001051 and 1001499 were false alarms. |
 | Gaps after a tiny skip | Only if the descriptor had gone back | Also if it had only read, as the client has it |
+
+## Reruns
+
+When a rank's zeros for lost bytes were taken away, and a rerun's release was narrowed:
+
+| Test | Change |
+|---|---|
+| `lost_bytes_are_zeros_only_to_a_successors_rank…` | Replaced by one that demands `EIO` under the lock, and one that demands no loss under it. `a_rerun_waits_for_the_dead_holder_once…` expects errors for its zeros, in the same time. |
+| `a_dead_nodes_job_is_run_again…` | Its sieving rerun followed a first run of plain writes, which now gives `EIO` by design. That rerun is collective now. A new test kills a job that sieves, and runs it again. |
+| `a_successor_knows_whether…` | It closes the rerun's descriptor first, because a node now asks once while it has the file open. |
+| The simulator's rerun | It repeats the lost call and those that follow with no gap, since one call no longer ends a stream that is known to go further. |
+| `claims/rerun.cc` | Rewritten for the new rule. Its exception is narrower, and the old rule fails it. |

@@ -101,7 +101,8 @@ The servers know which bytes are lost, so the node now only fails the descriptor
 | Data sieving reads under a write lock before it writes. | Known | Lost bytes are zeros to that read. We could have released them instead, but then a program that only locks and reads would erase the evidence for everybody. |
 | Any covering write lock gave zeros, so a database that locks the whole file and reads got a wrong answer. | Independent testing, by a model | The lock must not run to the end of the file, and `fsync` and `close` fail while any of them is still lost. A program that locks each record, and only reads, still gets the zeros before that error. We tried a lock on exactly the read's bytes, and Open MPI's ROMIO then got `EIO`. |
 | That was still a wrong answer for a database, whose calls are exactly those of a sieve: lock, read, change, write, unlock. If it wrote the record back, no error followed at all. | The same | No rule about calls can tell the two apart, so the mount asks who calls. Only an MPI rank gets zeros, by its launcher's variables, and its unlock now fails too. A short read instead of zeros was no way out: a sieve would write its buffer's old contents over the sound bytes that follow. |
-| A rerun by the C API, or by `stripeline run` with `O_DSYNC`, left the dead claim past the end, because its mount never saw where the writes ended. | The same | A successor gets no pass to write while the file has earlier claims. That costs one survey for each descriptor, on a file that has ever been fenced. |
+| An MPI rank still read zeros for writes that had returned, by a guess from its environment. | Reading the manual against the promise | That exception is gone, with all its code. A write under a write lock on a range is now synchronous, so a sieve's first run leaves nothing lost. ROMIO holds one lock for a whole call, so its pieces of 512 KiB no longer overlap in time. We did not time that. |
+| A rerun by the C API, or by `stripeline run` with `O_DSYNC`, left the dead claim past the end, because its mount never saw where the writes ended. | The same | A successor gets no pass to write while the file has earlier claims. That costs one survey for each node, on a file that has ever been fenced. |
 | `fallocate` took a silent holder's claim for the size and did nothing, so the file shrank when the claim ended. | The same | It goes by the stored size. |
 | Each `fsync` looked at 17 chunks one after the other, which missed a short deadline on a slow network. | A random seed | It looks at them all at once. |
 | Sieving met the lost claims one after the other, and waited 4 s for each: 56 s for 192 MiB. | Real MPI-IO | A fence recalls every earlier claim, so the 4 s count from the rerun's open. |
@@ -194,4 +195,10 @@ Seed 169 read zeros for a write that had returned. Its holder had been cut off a
 A successor releases the lost bytes that follow its runs, and a client's runs dated from its first open. So the holder's own stored bytes passed for a rerun's.
 
 A client now keeps the runs since the file was last opened with a higher token, and only those end claims. The price: if a second fence comes in the middle of a rerun, its earlier runs end nothing, and the lost bytes still give `EIO`.
-The model's successor is always another node, so it could not show this, and has not been changed.
+The model's successor is always another node, so it could not show this. Since then each descriptor keeps its own runs, which covers this case too.
+
+## A rerun lists the dead streams
+
+The [narrower rule](claims.md#a-rerun-over-lost-claims) needs a rank to act on lost bytes that may lie gigabytes beyond its own writes. So it cannot look on from where those end, as it did, with 17 looks for each run at every sync.
+A node now surveys a file that has been fenced once, at its first write, when the rerun has few claims of its own to lengthen the answers. No earlier claim can appear after a fence, so the list stays good. A sync that has touched no dead stream sends nothing.
+We have not measured the survey with many nodes.

@@ -101,39 +101,47 @@ After the first history b must not read as zero, and after the second it must. `
 |---|---|---|
 | Do nothing | The rerun ends with the wrong size. | `rerun-no-takeover` |
 | A successor's first sync turns all lost bytes into holes | It is the old buffer's rule. A program that patches a header publishes zeros. | `rerun-whole-file` |
-| It ends a claim whose first lost byte it has rewritten | The holder may die after its last flush, and then that byte is past the end. | `rerun-after-overwrites` |
-| It ends the claim in which it stops | The next chunk's claim stays. | `rerun-within-chunk` |
-| A claim falls once some earlier byte of its stream is rewritten | Not modelled. A rerun that stops early would drop claims with no look at what lies between. |  |
+| It ends a claim whose first lost byte it has rewritten | The holder may die after its last flush, and then that byte is past the end. | An earlier model |
+| It ends the claim in which it stops | The next chunk's claim stays. | An earlier model |
 | Claim only the bytes of the call in hand | Not modelled. No holes are claimed, but each call waits for a round, which is the cost that we set out to remove. |  |
-| It releases the lost bytes that directly follow each run that it has written | Sound, if a stream makes its claims one after the other, and releases them in reverse. That is two or three round trips a chunk, in series. | `rerun-one-by-one`, `-detached-claim`, `-holder-near-first` |
-| **The same, and it looks on past holes, for claims that a hole proves empty** | Chosen. A stream can make and release many claims at once. | `rerun-slabs`, `-interleaved` |
+| It releases the lost bytes that directly follow each run that its node has written | Built first. It stepped over holes, to the claims that a hole proved empty. But a patch of four bytes, or a write that ended where a claim began, zeroed the rest of a stream, at any descriptor's sync. | `rerun-after-runs` |
+| The same, but only if nothing before the run is still lost | With another rank count two ranks share the stream. If the later one syncs first, nobody releases anything. | `rerun-only-at-own-end` |
+| Only a close releases, and no `fsync` | Not built. If every rank syncs and one renames before the others close, the rename fails. It would gain little, because a killed program closes too. |  |
+| **Any successor that has written to a dead stream releases the rest of it, once it looks rewritten** | Chosen. | `rerun-slabs`, `-interleaved`, `-any-order` |
 
-Both rest on this: **a stream's claims follow a byte that the job writes.** A rerun writes that byte too, whatever its number of ranks. So once it has finished, each lost byte that is left lies after the end of some rank's run.
+It rests on this: **a rerun writes every byte that the stream wrote,** whatever its number of ranks. So whichever rank syncs last finds no write of the stream left, stored or lost.
 
-When claims are made at once, a death can leave the third without the second. So each claim names its *anchor*, which is how far its stream had come when it asked. A stream leaves no gap, or [releases its gaps last](rewrites.md#gaps), so a hole between the anchor and the claim proves that the claim took no write.
-For example, a stream ends at 15 MiB, and its node dies when the release of 15 to 16 MiB has landed and that of 16 to 32 has not. The rerun's run ends at 15 MiB too. It finds a hole there, looks at 16 MiB, and releases that claim, whose anchor is 12 MiB.
+Each claim names where its stream began, and how far the program is *known* to have written with no gap. The first byte is always known, because a stream begins only for a call that is waiting.
+A stream's claims and flushes share 64 random bits of their versions, so that a successor can tell them from another stream's, and from its own run's, with no clock.
 
 | Rule | Without it | Shown by |
 |---|---|---|
 | A *successor* is a descriptor whose fencing token, at its open, was above the claim's. | A surviving rank that has written inside a dead neighbour's claim closes, and zeroes the rest. | `rerun-without-token`, `-adopted-token` |
 | It spares a claim whose holder still has a session. | A truncate raises the token beside live holders. | `rerun-live-holder` |
-| From a hole it looks on, at the start of each later chunk. A claim of its own run counts as a hole. | A lost claim stays past the end. | `rerun-stops-at-holes`, `-stops-at-peers` |
-| There it releases a claim only if the hole is at or after the anchor. A stream leaves no gap. | It zeroes another stream's writes. | `rerun-ignoring-anchor`, `-with-gaps` |
-| It releases the furthest bytes first. | It dies between two releases, and the next rerun misses the rest. | `rerun-successor-near-first` |
-| If a call may claim its own bytes, the claim calls those *certain*, and a successor stops there. Otherwise a stream's first write is stored, which does as well. | The rank to the left finishes, and the dead rank's slab becomes a hole. | `rerun-without-certain` |
-| While it has an `fcntl` write lock on lost bytes, it reads them as zeros. | MPI-IO's data sieving reads before it writes, and fails. | `rerun-sieving` |
+| It has itself written to the stream, before the first lost byte. | Any program's close ends a stream in which a rerun is under way. | `rerun-by-bystander` |
+| No known byte is still lost. | A write that ends where the stream begins zeroes all of it. | `rerun-over-known-bytes` |
+| What is known ends at the stream's first gap. | No rerun writes the gap, so the stream stays lost. | `rerun-known-past-a-gap` |
+| No part of the stream's record that ends at the first lost byte is still on top. | A patch of stored bytes zeroes the lost ones after them. | `rerun-after-last-record` |
+| It stops at a later record of the stream. | It zeroes writes that the rerun has plainly not come to. | `rerun-past-a-flush` |
+| After its releases it looks again. | One rank releases a gap while another writes over the record behind it. Each was held up by what the other removed. | `rerun-one-look` |
+| If a call may claim its own bytes, the claim calls those *certain*, and no successor releases them. | The rank to the left finishes, and the dead rank's slab becomes a hole. | `rerun-without-certain` |
+| A write under an `fcntl` write lock on a range claims nothing. | MPI-IO's data sieving reads before it writes, so its rerun fails. | `rerun-sieving` |
+
+We also weighed demanding that *all* the stream's stored records be written over. That is narrower, but a program that resumes in the middle of its output would never end with a sound file, and each sync would look at the whole stream.
+
+A compaction hides whose bytes it repeats. The code takes it for the stream's if its counter is no higher than the claims', unless the descriptor has written those bytes itself. The model has no compactions.
 
 Programs that create with HDF5 or netCDF truncate or replace the file, and so need none of this.
 
 ### What is given up
 
-- **If a successor writes up to or into a run of lost bytes, stops there and syncs, the rest of that stream's lost bytes become a hole.** They may have held writes that had returned. That takes a second failure, or a rerun that writes less.
-  The file is then what the rerun would have left if the first run had never written those bytes. It is narrower still if a killed program's close releases nothing, which the model also allows.
-- A successor's read under a write lock gives zeros for lost bytes. The code [narrows that](claims-in-use.md#a-rerun) to an MPI rank's lock on a bounded range, and fails the unlock unless the bytes were written back.
+- **If a successor writes over a stream's lost bytes as far as they are known to be written, stops short of the last, and syncs, the rest become a hole.** They may have held writes that had returned. That takes a second failure, a rerun that writes less, or a patch over the very first lost byte of a stream that has made no claim since.
+  The file is then what the rerun would have left if the first run had never written those bytes.
 - A size that included a silent holder's claim can shrink with no truncate, by bytes that nobody could read.
 - Until a rerun, a hole or an end that a dead holder had claimed gives `EIO`, even in a file that was synced earlier.
 
-Two reruns still fail, with an error and no wrong byte. One reads lost bytes with no lock before it writes them, as a collective MPI-IO write with holes does, or HDF5 in a file that it has reopened.
+Two reruns still fail, with an error and no wrong byte. One reads lost bytes before it writes them, as a collective MPI-IO write with holes does, or HDF5 in a file that it has reopened.
+That collective write reads a range and writes just that range, with no lock. We could keep such writes synchronous too, but netCDF's classic library makes the same calls for each block, and its speed depends on buffering them.
 We could give zeros to every successor that is open for writing, but Fortran opens for writing by default, so a restart would silently read them.
 The other opens beside a live writer, so that nobody is fenced and it is no successor. Truncating or replacing the file mends both.
 
@@ -147,7 +155,7 @@ The other opens beside a live writer, so that nobody is fenced and it is no succ
 | 4. Compaction fills gaps with zeros. | It gives up. `SEEK_HOLE` counts open claims as data, and appends measure as `stat` does. Those two are not modelled. |
 | 5. Sizes can be short. | See the rules for `stat`. Widening first is the rule that `truncates.cc` checks for writes. |
 | 6. A claim covers synced bytes. | Only vacant bytes are claimed, and flushed bytes take no more writes. |
-| 7. Nobody knows what to rewrite, and sieving reads first. | Claims are stored, and a rerun ends them. A read with no lock still fails. |
+| 7. Nobody knows what to rewrite, and sieving reads first. | Claims are stored, and a rerun ends them. A sieve's writes make none. |
 | 8. Truncates deadlock. | Flushes pass bars. Giving up needs no flush, so either rule alone would prevent the deadlock. |
 | 9. A failed flush has no exit. | Its bytes stay claimed, and give `EIO` until they are rewritten or cut off. The rest is released. |
 | 10. A paused node stalls healthy ranks. | For 2.2 s, on its claimed bytes only. Nobody fences it. |
@@ -159,7 +167,8 @@ The other opens beside a live writer, so that nobody is fenced and it is no succ
 
 - We thought that the token was what protects a dead rank's slab from its left neighbour. With slabs the model passes without tokens: a stream's first byte is stored or certain, and that stops the neighbour. It fails only where streams may skip bytes, and ranks interleave.
   The token stays, because ranks may also overlap, which the model leaves out.
-- We first made claims and releases one after the other, to need no anchor. A stream then waits for its claims.
+- We first made claims and releases one after the other, so that each lost extent would follow a write. A stream then waits for its claims.
 - We thought that an offered claim was unsafe at 2+2. The model finds no fault there, only at 1+2. We stage both, because `model.cc` shows that offers at k = m can land over a failed write, which these models leave out.
 - A holder with m sessions, or no wait after a restart, passes at 2+2 and 2+1, where a rival's quorum meets the m + 1 twice. Both fail with spare seats.
-- The first model of the rerun looked for lost bytes again before each release, and so failed "nearest first" with no crash at all. It now looks once, as code would.
+- We thought that one look was enough for a successor. The model's first run with gaps failed.
+- A successor once released the furthest bytes first, and a holder its gaps last, so that a rerun could find each lost extent from a write. Now that a rerun lists the streams, the model needs neither order.

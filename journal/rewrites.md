@@ -63,15 +63,13 @@ The holder's own claims recall that lease, which costs a survey for each chunk. 
 
 ### Gaps
 
-A rerun takes a hole for proof that the claims behind it have no write, which rested on "a stream leaves no gap".
+When this was built, a rerun took a hole for proof that the claims behind it have no write, which rested on "a stream leaves no gap".
 
 | Option | Verdict |
 |---|---|
 | Store zeros in the gaps | Sparse files would lose their holes, and a lost gap would follow stored zeros, where no rerun looks. |
-| Release a gap with its block | A rerun then zeroes lost writes behind it (`rerun-gaps-released-early`). |
-| **Release gaps last, once every flush of the stream has landed** | Chosen. The furthest go first. |
-
-A client remembers only 64 of its runs, and a lost stream may now have 4,096 gaps. So a rerun that has written more runs also lists the open claims, and looks at the byte before each of their open extents.
+| Release a gap with its block | A rerun then zeroes lost writes behind it. |
+| **Release gaps last, once every flush of the stream has landed** | Chosen. The [present rule](claims.md#a-rerun-over-lost-claims) for reruns would allow any order. |
 
 A rank that interleaves with others also skips bytes, and its claims would only be in their way. So a descriptor may skip only once it has filled an earlier gap, or if it rereads and its gaps are slivers.
 

@@ -39,6 +39,7 @@ The first rule was to claim chunk n + 1 only once chunk n was complete, and to r
 By arithmetic that cannot feed a stream: the first GiB has chunks of 4 MiB, so two round trips of 73 ms for each allow rank 0 about 27 MiB/s, and it needs 35.
 
 So up to 16 are made at once, and each carries an *anchor*: the stream's frontier when it was asked for. A stream leaves no gap, so a hole between the anchor and the claim proves that the claim has no write. A rerun can therefore step over holes and release what lies behind them. A close releases all its claims in one round.
+A rerun has since come to [list the dead streams](claims.md#a-rerun-over-lost-claims), and needs no such proof.
 
 ### A new buffer, which only appends
 

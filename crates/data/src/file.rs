@@ -5,7 +5,7 @@ pub(crate) mod closed;
 pub(crate) mod end;
 pub(crate) mod filling;
 mod publish;
-mod takeover;
+pub(crate) mod takeover;
 pub(crate) mod thaw;
 
 use std::collections::BTreeMap;
@@ -1050,6 +1050,7 @@ impl File {
             holders,
             lists_origins: false,
             stops_at_claims,
+            lists_claims: false,
             skips_bytes: false,
             needs_complete_releases: false,
         };

@@ -1,6 +1,5 @@
 //! Keeps track of which bytes of a file this client has written, in bounded memory: see [`protocol::allocation`].
 
-use std::collections::BTreeSet;
 use std::ops::Range;
 
 use protocol::Generation;
@@ -16,21 +15,13 @@ pub(crate) struct WrittenRuns {
     runs: Vec<Range<u64>>,
     /// The length of all others. An overwrite of those counts twice.
     other_bytes: u64,
-    /// Where the runs of the generation before it ended, and how far any record has reached.
-    earlier_ends: Vec<u64>,
-    furthest: u64,
-    /// Whether a run has ever been left out.
-    pub(crate) is_partial: bool,
 }
 
 impl WrittenRuns {
     /// Takes note of a complete record.
     pub(crate) fn note(&mut self, generation: Generation, range: Range<u64>) {
-        self.furthest = self.furthest.max(range.end);
         if generation > self.generation {
-            let (earlier_ends, furthest) = (self.runs.iter().map(|run| run.end).collect(), self.furthest);
-            let (other_bytes, is_partial) = (self.bytes(), self.is_partial);
-            *self = Self { generation, runs: Vec::new(), other_bytes, earlier_ends, furthest, is_partial };
+            *self = Self { generation, runs: Vec::new(), other_bytes: self.bytes() };
         }
         if generation < self.generation || range.is_empty() {
             self.other_bytes += range.end - range.start;
@@ -42,7 +33,6 @@ impl WrittenRuns {
         let joined = self.runs[touched.clone()].iter().fold(range, join);
         self.runs.splice(touched, [joined]);
         if self.runs.len() > RUNS_MAX {
-            self.is_partial = true;
             self.other_bytes += self.runs.pop().map_or(0, |last| last.end - last.start);
         }
     }
@@ -51,12 +41,6 @@ impl WrittenRuns {
     pub(crate) fn overlaps(&self, generation: Generation, range: Range<u64>) -> bool {
         let next = self.runs.get(self.runs.partition_point(|run| run.end <= range.start));
         generation == self.generation && next.is_some_and(|run| run.start < range.end)
-    }
-
-    /// Where the runs that it remembers end. The furthest is always among them.
-    pub(crate) fn ends(&self) -> BTreeSet<u64> {
-        let ends = self.runs.iter().map(|run| run.end).chain(self.earlier_ends.iter().copied());
-        ends.chain([self.furthest]).filter(|&end| end > 0).collect()
     }
 
     /// For a report that names this generation.

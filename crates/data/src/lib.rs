@@ -54,6 +54,7 @@ pub use file::claim::{Claim, Purpose, Right};
 pub use file::closed::Origins;
 pub use file::end::End;
 pub use file::filling::Filling;
+pub use file::takeover::EarlierStream;
 pub use file::thaw::AcceptTimes;
 pub use file::{File, Measure, Sequel, concat};
 pub use guard::{Change, Guard, UnderLease};

@@ -65,7 +65,8 @@ pub(crate) struct Coverage {
     pub(crate) sources: Vec<(Range<u64>, protocol::Header)>,
     /// With the same option, the cuts that cover any byte.
     pub(crate) cuts: Vec<protocol::Truncation>,
-    /// If [`ReadOptions::stops_at_claims`], the claims at which the read has stopped. The bytes are then not all there.
+    /// The claims that the read has [stopped at](ReadOptions::stops_at_claims) or [listed](ReadOptions::lists_claims). The bytes
+    /// are then not all there.
     pub(crate) claimed: Vec<Source>,
 }
 
@@ -84,6 +85,8 @@ pub(crate) struct ReadOptions<'a> {
     pub(crate) lists_origins: bool,
     /// Whether to stop at a claim with open bytes, and not recall it.
     pub(crate) stops_at_claims: bool,
+    /// Whether to go on past such a claim instead, as if it were a hole. It goes with `skips_bytes`.
+    pub(crate) lists_claims: bool,
     /// Whether to ask only for headers. The read then gives its [`Coverage`], and leaves the memory alone.
     pub(crate) skips_bytes: bool,
     /// See [`Resolver::new`].
@@ -192,7 +195,9 @@ async fn read_page(
             Err(_) if options.stops_at_claims && !coverage.claimed.is_empty() => return Ok(piece.range.end),
             Err(stop) => {
                 options.holders = None;
-                for Source { header, spans, .. } in std::mem::take(&mut coverage.claimed) {
+                let met =
+                    if options.lists_claims { Vec::new() } else { std::mem::take(&mut coverage.claimed) };
+                for Source { header, spans, .. } in met {
                     if Box::pin(servers.recall(piece.group, &header)).await {
                         return Err(Error::ClaimLost(header.chunk() + u64::from(spans[0].start)));
                     }
@@ -238,7 +243,9 @@ impl Reading<'_> {
     ) -> Result<u32, Stop> {
         let timer = timing::Stage::ChunkLookup.begin();
         let (plan, answers) = self.look_up(start..self.piece.range.end, resolver).await?;
-        if !plan.claimed.is_empty() && !sabotaged(Sabotage::ReadClaimAsHole) {
+        if self.options.lists_claims {
+            coverage.claimed.extend_from_slice(&plan.claimed);
+        } else if !plan.claimed.is_empty() && !sabotaged(Sabotage::ReadClaimAsHole) {
             // A compaction gives up here, because it would store zeros above the claim's flushes.
             coverage.claimed = plan.claimed;
             return Err(Stop::Again);

@@ -72,9 +72,6 @@ pub(crate) struct Writer {
     /// The file reaches at least this far, by the sizes that were seen and the records that were written.
     reach: Mutex<Reach>,
     pub(crate) runs: Mutex<crate::footprint::WrittenRuns>,
-    /// The highest token that the file has been opened with, and the runs since then. A fenced writer's runs end no claim, because
-    /// its own lost bytes follow them.
-    pub(crate) rerun: Mutex<(protocol::FencingToken, crate::footprint::WrittenRuns)>,
     /// See [`OwnWrites::abandoned`].
     abandoned: AtomicU64,
     /// See [`crate::File::take_overwritten`].
@@ -248,7 +245,6 @@ impl Writer {
             after: Mutex::new((generation, after)),
             reach: Mutex::default(),
             runs: Mutex::default(),
-            rerun: Mutex::default(),
             abandoned: AtomicU64::new(0),
             overwritten: AtomicU64::new(0),
             offer_backoff: Mutex::default(),
@@ -258,8 +254,7 @@ impl Writer {
 
     /// Takes note of a complete record.
     pub(crate) fn note_run(&self, generation: Generation, range: std::ops::Range<u64>) {
-        self.runs.lock().note(generation, range.clone());
-        self.rerun.lock().1.note(generation, range);
+        self.runs.lock().note(generation, range);
     }
 
     pub(crate) fn id(&self) -> WriterId {

@@ -28,7 +28,23 @@ use crate::{ClaimTerms, Header, RecordKind, Version, WriterId};
 /// The most chunks that one stream claims beyond the one that it is writing.
 pub const CHUNKS_AHEAD_MAX: usize = 16;
 
+/// A random number that all the claims of one stream have in their versions, and so all its flushes too.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct StreamId(pub u64);
+
+impl StreamId {
+    /// The writer in the version of one of its claims, but for the place in the band.
+    pub fn writer(self, random: u64) -> WriterId {
+        WriterId(u128::from(self.0) << u64::BITS | u128::from(random))
+    }
+}
+
 impl Version {
+    /// The stream of a claim, a flush or a release.
+    pub fn stream(self) -> StreamId {
+        StreamId((self.writer.0 >> u64::BITS) as u64)
+    }
+
     /// The version of the claim in whose band this one lies. A claim's writer is random but for its low 32 bits, which are
     /// zero. Its flushes and releases differ from it only in those.
     pub fn claim(self) -> Self {

@@ -53,7 +53,7 @@ pub use ids::{
 pub use layout::{GroupId, Seat};
 pub use ranges::{Ranges, overlap};
 pub use record::{
-    ClaimTerms, FileEvent, Header, Holding, MAX_MARKS, Mark, RecordKind, Sighting, Truncation, Unwritten,
-    Version,
+    ClaimTerms, FileEvent, Forecast, Header, Holding, MAX_MARKS, Mark, RecordKind, Sighting, Truncation,
+    Unwritten, Version,
 };
 pub use sabotage::*;

@@ -93,11 +93,17 @@ pub struct ClaimTerms {
     pub end: u32,
     /// The holder's token. Only a writer that opened the file with a higher one may release the claim for it.
     pub token: FencingToken,
-    /// The file offset that its stream had reached when the claim was made. A stream leaves no gap, so a hole between here
-    /// and the claim proves that the claim has no write.
-    ///
-    /// `None` if the claim is *certain*: it is no forecast, but has just the bytes of a call. No successor releases it.
-    pub anchor: Option<u64>,
+    /// `None` if the claim is *certain*: it has just the bytes of a call. No successor releases it.
+    pub forecast: Option<Forecast>,
+}
+
+/// What a claim says of the stream that may go on to its bytes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Forecast {
+    /// The file offset at which the stream began.
+    pub start: u64,
+    /// When the claim was made, the program had called `write` for every byte from there up to this file offset.
+    pub written_until: u64,
 }
 
 /// No header is decoded whose geometry could make arithmetic overflow, in a request, a reply or a table.

@@ -272,7 +272,7 @@ mod tests {
     #[test]
     fn a_publisher_takes_claimed_bytes_for_a_hole_only_if_their_release_is_complete() {
         let bare = header(0, 1, 0..0);
-        let terms = crate::ClaimTerms { end: 100, token: Default::default(), anchor: None };
+        let terms = crate::ClaimTerms { end: 100, token: Default::default(), forecast: None };
         let claim =
             Header { version: bare.version.claim(), kind: crate::RecordKind::Claim(terms), ..bare.clone() };
         let release = Header {

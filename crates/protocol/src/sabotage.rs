@@ -68,7 +68,7 @@ rules! {
     FlushOverLaterWrites,
     /// The service lets a file be renamed or linked without having its claims closed.
     RenameOverClaims,
-    /// A rerun leaves the lost claims that follow its writes.
+    /// A rerun leaves the rest of a dead stream that it has rewritten.
     LeaveLostStreams,
     /// A member grants a claim whose flush it has no room for.
     ClaimWithoutRoom,
@@ -78,6 +78,14 @@ rules! {
     SyncAllWithoutStreams,
     /// A writer releases a lost claim although it had the file open beside the holder.
     ReleaseForNeighbour,
+    /// A descriptor ends a dead stream to which it has not written.
+    ReleaseForBystander,
+    /// A descriptor ends a dead stream although writes that the stream is known to have made are still lost.
+    ReleaseKnownWrites,
+    /// A descriptor ends a dead stream although part of that stream's last record is still on top.
+    ReleaseAfterPatch,
+    /// A write under a lock on a range is buffered.
+    ClaimUnderRangeLock,
     /// A member stores a write while a truncate's bar stands.
     WriteUnderBar,
     /// A member does not tell the watchers of mapped pages of a record.

@@ -51,12 +51,8 @@ pub(super) struct Watch {
     /// That of its opener's run, if it is open for writing and the opener is in a Slurm job.
     pub run: OnceLock<Arc<super::job_runs::RunStanding>>,
     pub waiting_writes: OnceLock<super::stream::WaitingWrites>,
-    /// See [`Handle::is_rerun_over_claims`].
-    pub has_earlier_claims: tokio::sync::OnceCell<bool>,
-    /// See [`Handle::set_may_sieve`].
-    pub may_sieve: OnceLock<bool>,
-    /// The lost bytes for which it has been given zeros: see [`Handle::read_for_sieving`].
-    pub read_as_zeros: parking_lot::Mutex<Vec<std::ops::Range<u64>>>,
+    /// `None` unless it is a successor's, and has written.
+    pub rewritten: parking_lot::Mutex<Option<super::stream::Rewritten>>,
     pub doubted_cuts: parking_lot::Mutex<super::cut_stores::DoubtedCuts>,
 }
 
@@ -247,7 +243,7 @@ impl Handle {
     fn new(client: &Client, id: FileId, (descriptor, file, buffer): (Descriptor, File, Arc<Buffer>)) -> Self {
         let user = client.credentials().uid;
         let (session, opened) = (client.session().clone(), buffer.losses(|losses| losses.sample()));
-        let (standing, run, has_earlier_claims, may_sieve, read_as_zeros, doubted_cuts) = Default::default();
+        let (standing, run, rewritten, doubted_cuts) = Default::default();
         let watch = Arc::new(Watch {
             session,
             id,
@@ -258,9 +254,7 @@ impl Handle {
             standing,
             run,
             waiting_writes: OnceLock::new(),
-            has_earlier_claims,
-            may_sieve,
-            read_as_zeros,
+            rewritten,
             doubted_cuts,
         });
         let file = file.guarded(watch.clone()).for_user(user);

@@ -71,12 +71,10 @@ impl Holdings {
         self.held.iter().any(|&(_, through)| through == descriptor)
     }
 
-    /// Whether this descriptor has an `fcntl` write lock that covers these bytes, and does not run to the end of the file.
-    pub fn has_write_lock_on(&self, descriptor: Descriptor, bytes: &RangeInclusive<u64>) -> bool {
+    /// Whether this descriptor has an `fcntl` write lock that does not run to the end of the file.
+    pub fn has_write_lock_on_a_range(&self, descriptor: Descriptor) -> bool {
         self.held.iter().any(|(lock, through)| {
             (*through, lock.family, lock.mode) == (descriptor, LockFamily::Range, LockMode::Exclusive)
-                && lock.range.contains(bytes.start())
-                && lock.range.contains(bytes.end())
                 && *lock.range.end() < layout::MAX_FILE_SIZE
         })
     }

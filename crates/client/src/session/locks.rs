@@ -61,7 +61,6 @@ impl Handle {
             self.drain().await?
         }
         watch.lease_of_locks()?;
-        self.check_sieved(&range).await?;
         self.check_whole().await
     }
 

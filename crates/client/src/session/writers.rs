@@ -62,6 +62,8 @@ pub(super) struct Standing {
     pub has_synced_unchanged: AtomicBool,
     /// The file's token when the writer began. A truncate may raise the one that its writes carry.
     pub first_token: FencingToken,
+    /// The streams that had open claims with a lower token.
+    pub earlier_streams: tokio::sync::OnceCell<Vec<data::EarlierStream>>,
 }
 
 impl Writer {

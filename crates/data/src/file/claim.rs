@@ -16,12 +16,13 @@ use futures::{FutureExt, StreamExt};
 use layout::{Piece, Stripe};
 use link::MetaError;
 use parking_lot::Mutex;
+use protocol::claim::StreamId;
 use protocol::quorum::{Tally, is_quorum, read_quorum, takes_offers};
 use protocol::size::Reach;
 use protocol::store::{Reserve, Vacancy};
 use protocol::watch::{Kind, READER_TERM};
 use protocol::{
-    ClaimTerms, Epoch, GroupId, Header, RecordKind, Sabotage, Timestamp, Version, WriterId, sabotaged,
+    ClaimTerms, Epoch, Forecast, GroupId, Header, RecordKind, Sabotage, Timestamp, Version, sabotaged,
 };
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
@@ -63,8 +64,8 @@ pub struct Claim {
 /// Why bytes are claimed.
 #[derive(Clone, Copy, Debug)]
 pub enum Purpose {
-    /// A stream that has come as far as this file offset may go on to them.
-    Forecast(u64),
+    /// A stream may go on to them.
+    Forecast(Forecast),
     /// A call that ends at this file offset is waiting to write them.
     Call(u64),
 }
@@ -132,9 +133,15 @@ impl File {
 
     /// Reserves the vacant bytes from `start` up to the end of its chunk or its call. `None` if there are none, or the group cannot grant them
     /// just now. Nothing is stored yet. `news` rings when [`Claim::right`] may have ended.
-    pub async fn reserve(&self, start: u64, purpose: Purpose, news: Arc<Notify>) -> Option<Claim> {
-        let (anchor, limit) = match purpose {
-            Purpose::Forecast(frontier) => (Some(frontier), layout::MAX_FILE_SIZE),
+    pub async fn reserve(
+        &self,
+        stream: StreamId,
+        start: u64,
+        purpose: Purpose,
+        news: Arc<Notify>,
+    ) -> Option<Claim> {
+        let (forecast, limit) = match purpose {
+            Purpose::Forecast(forecast) => (Some(forecast), layout::MAX_FILE_SIZE),
             Purpose::Call(end) => (None, end),
         };
         let reserving = async {
@@ -147,7 +154,7 @@ impl File {
             let mut attempts = Attempts::default();
             loop {
                 let roster = self.servers().roster(piece.group)?;
-                match self.reserve_in(&roster, &piece, anchor, news.clone()).await {
+                match self.reserve_in(&roster, &piece, (stream, forecast), news.clone()).await {
                     Ok(claim) => return Ok::<_, Error>(claim),
                     Err(stop) => attempts.after(stop, self.servers(), &roster).await?,
                 }
@@ -161,13 +168,13 @@ impl File {
         &self,
         roster: &Arc<GroupConns>,
         piece: &Piece,
-        anchor: Option<u64>,
+        (stream, forecast): (StreamId, Option<Forecast>),
         news: Arc<Notify>,
     ) -> std::result::Result<Option<Claim>, Stop> {
         let (servers, code, start) = (self.servers(), roster.small_code(), piece.range.start);
         let stripe = Stripe { code, chunk: piece.chunk, range: start..start, salt: 0 };
-        let terms = ClaimTerms { end: piece.range.end, token: self.token(), anchor };
-        let wanted = self.claim_header(roster.group.epoch, stripe.clone(), terms, Version::default());
+        let terms = ClaimTerms { end: piece.range.end, token: self.token(), forecast };
+        let wanted = self.claim_header(stream, roster.group.epoch, stripe.clone(), terms, Version::default());
         let (is_complete, taken_until, version, accepted_until, sessions) = Default::default();
         let grant = Arc::new(Grant { is_complete, taken_until, version, accepted_until, sessions, news });
         let watch = Arc::new(servers.watcher().watch(self.id(), Kind::Claim, grant.clone()));
@@ -216,18 +223,30 @@ impl File {
 
         self.learn(highest.generation, Timestamp::default());
         let token = self.admit_token(None).await?;
-        let header =
-            self.claim_header(roster.group.epoch, stripe, ClaimTerms { end, token, anchor }, highest);
+        let header = self.claim_header(
+            stream,
+            roster.group.epoch,
+            stripe,
+            ClaimTerms { end, token, forecast },
+            highest,
+        );
         grant.version.get_or_init(|| header.version);
         let (file, roster, band, open) = (self.clone(), roster.clone(), 0.into(), 0.into());
         Ok(Some(Claim { file, roster, header, grant, watch, band, open }))
     }
 
-    fn claim_header(&self, epoch: Epoch, stripe: Stripe, terms: ClaimTerms, above: Version) -> Header {
+    fn claim_header(
+        &self,
+        stream: StreamId,
+        epoch: Epoch,
+        stripe: Stripe,
+        terms: ClaimTerms,
+        above: Version,
+    ) -> Header {
         let (host, generation) = (self.servers().host(), self.learnt().0);
         let drawn =
             self.versions().draw(generation, epoch, host.wall_nanos().max(above.counter.saturating_add(2)));
-        let writer = WriterId(u128::from(host.random()) << u64::BITS | u128::from(host.random()));
+        let writer = stream.writer(host.random());
         let (version, kind) = (Version { writer, ..drawn }.claim(), RecordKind::Claim(terms));
         Header { file: self.id(), user: self.user, version, epoch, time: Timestamp::default(), stripe, kind }
     }

@@ -1,21 +1,28 @@
 //! Lets a job that is run again over the same file, with no truncate, end with a sound one.
 //!
 //! A dead holder's claims run on past what it wrote: into holes, and past the end of the file. The rerun writes the same bytes
-//! as its predecessor, and so never covers those. But a stream's claims follow one another from a byte that it wrote,
-//! so each such extent directly follows bytes that
-//! the rerun writes. The rerun therefore releases the lost bytes that follow each of its own runs.
+//! as its predecessor, and so never covers those. Nobody can know where the dead stream really ended. So a *successor*, which is a
+//! descriptor that was opened after the holder was fenced, releases the rest of a stream once that looks rewritten:
 //!
-//! This gives something up. If the rerun stops short of where the dead holder had got, the rest of that stream's lost bytes
-//! become a hole, though they held writes that had returned.
+//! | Condition | It keeps the loss visible after |
+//! |---|---|
+//! | The descriptor has written to the stream before its first lost byte. | a patch elsewhere, or another descriptor's sync |
+//! | No byte is lost that the stream is [known](protocol::Forecast::written_until) to have written. | a rerun that stops well short |
+//! | None of the stream's record that ends at the first lost byte is left on top. | a patch of stored bytes that ends there |
+//!
+//! The descriptor's own writes need not reach the first lost byte. With another rank count two ranks share the stream, and the one
+//! that syncs last may have the earlier part.
+//!
+//! This gives something up. If a successor meets all three and still stops short of the stream's last write, the writes between
+//! become a hole, though they had returned. `testing/model/claims/rerun.cc` checks the rule.
 
-use std::iter::successors;
+use std::collections::BTreeMap;
 use std::ops::Range;
 
-use futures::future::{join_all, try_join_all};
+use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
-use layout::MAX_FILE_SIZE;
-use protocol::claim::CHUNKS_AHEAD_MAX;
-use protocol::{FencingToken, GroupId, Header, Sabotage, sabotaged};
+use protocol::claim::StreamId;
+use protocol::{FencingToken, Header, Ranges, RecordKind, Sabotage, sabotaged};
 use tokio::time::Instant;
 
 use super::File;
@@ -25,223 +32,167 @@ use crate::round::Attempts;
 use crate::{Error, Result};
 use link::peer::READER;
 
-/// After how many of its runs a rerun looks at a time.
-const ENDS_AT_ONCE: usize = 128;
+/// How many streams are dealt with at a time, and how many looks or releases for each.
+const AT_ONCE: usize = 32;
 
-/// Open bytes of an earlier writer's claim, counted from the start of its chunk.
-struct Leftover {
-    group: GroupId,
-    claim: Header,
-    range: Range<u32>,
+/// A stream that had open claims when the file was last fenced. Its holder is most likely dead.
+pub struct EarlierStream {
+    id: StreamId,
+    /// Its first file offset.
+    start: u64,
+    /// From the first of those claims to the last.
+    claimed: Range<u64>,
+    /// The furthest [`protocol::Forecast::written_until`] and the highest version counter among them.
+    written_until: u64,
+    counter: u64,
+}
+
+/// What is on top in the chunks of an [`EarlierStream`]. Each list is in file order.
+#[derive(Default)]
+struct Remains {
+    /// The file offsets on which its claims are open, each with its claim.
+    open: Vec<(Range<u64>, Header)>,
+    /// The file offsets that still come from its stored records, each with the end of that record.
+    stored: Vec<(Range<u64>, u64)>,
+}
+
+impl EarlierStream {
+    /// Whether a record that is on top at `span` has this stream's bytes there.
+    fn has_stored(&self, record: &Header, span: &Range<u64>, written: &Ranges<u64>) -> bool {
+        if !record.is_compaction() {
+            return record.kind == RecordKind::Flush && record.version.stream() == self.id;
+        }
+        // A compaction's counter lies just above those of the writes that it repeats. A rerun's counters are higher than the
+        // stream's unless its clock is far behind, so the descriptor's own writes are left out whatever the counter.
+        let own = written.clone().take(span).into_iter().map(|part| part.end - part.start).sum::<u64>();
+        record.version.counter <= self.counter && own < span.end - span.start
+    }
+
+    /// The open bytes that a descriptor which has `written` these may release.
+    fn releasable(&self, remains: Remains, written: &Ranges<u64>) -> Vec<(Range<u64>, Header)> {
+        let Remains { mut open, stored } = remains;
+        let Some(first) = open.first().map(|(span, _)| span.start) else { return open };
+        // A stream may begin with a gap, which follows the write before it.
+        let has_written_to_it = written.meets(&(self.start.saturating_sub(1)..first));
+        let has_lost_known_writes = first < self.written_until;
+        let has_its_last_record = stored.iter().any(|&(_, end)| end == first);
+        if !has_written_to_it && !sabotaged(Sabotage::ReleaseForBystander)
+            || has_lost_known_writes && !sabotaged(Sabotage::ReleaseKnownWrites)
+            || has_its_last_record && !sabotaged(Sabotage::ReleaseAfterPatch)
+        {
+            return Vec::new();
+        }
+        // A later record shows that the stream went on, and the rerun has yet to come there.
+        let next_record = stored.iter().map(|(span, _)| span.start).find(|&start| start > first);
+        open.retain(|(span, _)| next_record.is_none_or(|next| span.start < next));
+        open
+    }
 }
 
 impl File {
     /// For a writer that the service has just admitted with this token, which is complete.
     pub fn note_opened_with(&self, token: FencingToken) {
         self.learn_token(token);
-        {
-            let rerun = &mut *self.versions().rerun.lock();
-            if token > rerun.0 {
-                *rerun = (token, Default::default());
-            }
-        }
         if token > FencingToken::default() {
             self.servers().silent_holders().note_fence(self.id(), token);
         }
     }
 
-    /// Releases the lost bytes that directly follow what this client has written, if their claims have a token below
-    /// `opened_with`. That must be the file's token when the caller opened it. So a dead rank's neighbour releases nothing.
-    pub async fn end_lost_streams(&self, opened_with: FencingToken) -> Result<()> {
-        let opened_with =
-            if sabotaged(Sabotage::ReleaseForNeighbour) { FencingToken(u64::MAX) } else { opened_with };
-        if opened_with == FencingToken::default() || sabotaged(Sabotage::LeaveLostStreams) {
-            return Ok(());
+    /// The streams with open claims from before the fence that gave a writer the token `opened_with`. No more can appear later.
+    /// A single call's claim is no stream's, because a rerun writes all its bytes.
+    pub async fn earlier_streams(&self, opened_with: FencingToken) -> Result<Vec<EarlierStream>> {
+        let mut streams = BTreeMap::new();
+        for (_, claim) in self.open_claims().await? {
+            let terms = claim.claim_terms().filter(|terms| terms.token < opened_with);
+            let Some(forecast) = terms.and_then(|terms| terms.forecast) else { continue };
+            let (id, range) = (claim.version.stream(), claim.in_file());
+            let new = EarlierStream {
+                id,
+                start: forecast.start,
+                claimed: range.clone(),
+                written_until: 0,
+                counter: 0,
+            };
+            let stream = streams.entry(id).or_insert(new);
+            stream.claimed = stream.claimed.start.min(range.start)..stream.claimed.end.max(range.end);
+            stream.written_until = stream.written_until.max(forecast.written_until);
+            stream.counter = stream.counter.max(claim.version.counter);
         }
-        let (mut ends, is_partial) = {
-            let (_, runs) = &*self.versions().rerun.lock();
-            (runs.ends(), runs.is_partial)
+        Ok(streams.into_values().collect())
+    }
+
+    /// Releases the rest of each of these streams that has been rewritten, for a successor that has `written` these file offsets.
+    /// Its writes must be stored. A stream that it has not written to costs no request.
+    pub async fn end_lost_streams(&self, streams: &[EarlierStream], written: &Ranges<u64>) -> Result<()> {
+        let is_touched = |it: &&EarlierStream| {
+            written.meets(&(it.start.saturating_sub(1)..it.claimed.end))
+                || sabotaged(Sabotage::ReleaseForBystander)
         };
-        if is_partial {
-            ends.extend(self.ends_before_lost_bytes(opened_with).await?);
-        }
-        let streams = Vec::from_iter(ends.into_iter().map(|end| self.end_lost_stream(end, opened_with)));
-        stream::iter(streams).buffer_unordered(ENDS_AT_ONCE).try_collect().await
+        let touched = streams.iter().filter(is_touched).filter(|_| !sabotaged(Sabotage::LeaveLostStreams));
+        let endings = Vec::from_iter(touched.map(|it| self.end_lost_stream(it, written)));
+        stream::iter(endings).buffer_unordered(AT_ONCE).try_collect().await
     }
 
-    /// Where this client's records are followed by an earlier claim's open bytes. It is for a client that has written more runs than
-    /// it remembers, as one does that repeats a stream with many gaps.
-    async fn ends_before_lost_bytes(&self, opened_with: FencingToken) -> Result<Vec<u64>> {
-        let mut starts = Vec::new();
-        for (_, claim) in self.open_claims().await?.iter().filter(|(_, it)| is_earlier(it, opened_with)) {
-            // One look may stop before the end of its range.
-            let mut rest = claim.in_file();
-            while !rest.is_empty() {
-                let claimed = self.look_for_claims(rest.clone()).await?.claimed;
-                let spans = claimed.iter().flat_map(|source| &source.spans);
-                starts.extend(spans.clone().map(|span| claim.chunk() + u64::from(span.start)));
-                rest.start = spans.map(|span| claim.chunk() + u64::from(span.end)).max().unwrap_or(rest.end);
-            }
-        }
-        let if_after_own_byte = |start: u64| async move {
-            let origins = self.look_at(start - 1..start, true).await?.origins;
-            Ok::<_, Error>(origins.iter().any(|(_, it)| it.writer == self.writer()).then_some(start))
-        };
-        let looks = Vec::from_iter(starts.into_iter().filter(|&start| start > 0).map(if_after_own_byte));
-        let ends: Vec<_> = stream::iter(looks).buffer_unordered(ENDS_AT_ONCE).try_collect().await?;
-        Ok(ends.into_iter().flatten().collect())
-    }
-
-    /// Whether the file may have open claims with a token below `opened_with`.
-    pub async fn may_have_earlier_claims(&self, opened_with: FencingToken) -> Result<bool> {
-        Ok(self.open_claims().await?.iter().any(|(_, claim)| is_earlier(claim, opened_with)))
-    }
-
-    async fn end_lost_stream(&self, run_end: u64, opened_with: FencingToken) -> Result<()> {
+    /// After its releases it looks again. Another rank may have synced meanwhile, and have been held up by those very bytes.
+    async fn end_lost_stream(&self, earlier: &EarlierStream, written: &Ranges<u64>) -> Result<()> {
         let (servers, mut attempts, mut deadline) = (self.servers(), Attempts::default(), None);
-        let leftovers = loop {
-            let leftovers = self.leftovers_from(run_end, opened_with).await?;
-            let are_lost = join_all(leftovers.iter().map(|it| servers.recall(it.group, &it.claim))).await;
+        let group = |claim: &Header| self.layout().piece_at(claim.chunk()).group;
+        loop {
+            let open = earlier.releasable(self.remains_of(earlier, written).await?, written);
+            if open.is_empty() {
+                return Ok(());
+            }
+            let claims = BTreeMap::from_iter(open.iter().map(|(_, claim)| (claim.version, claim)));
+            let are_lost = join_all(claims.values().map(|claim| servers.recall(group(claim), claim))).await;
             if are_lost.into_iter().all(|is_lost| is_lost) {
-                break leftovers;
+                let releases = open.iter().map(|(span, claim)| {
+                    tracing::info!(file = %self.id(), ?span, "releasing a dead writer's claim");
+                    let range = (span.start - claim.chunk()) as u32..(span.end - claim.chunk()) as u32;
+                    // The holder counts up from the bottom of the band.
+                    let number = || servers.host().random() as u32 | 1 << 31;
+                    self.release(group(claim), claim, range, Closer::Successor, number)
+                });
+                stream::iter(Vec::from_iter(releases)).buffer_unordered(AT_ONCE).try_collect::<()>().await?;
+                continue;
             }
             // Each look has a deadline of its own. This one is for the holders.
             if Instant::now() > *deadline.get_or_insert(Instant::now() + servers.options().deadline) {
                 return Err(Error::Unavailable);
             }
             attempts.pause(servers).await;
-        };
-        // The furthest goes first, so that the next rerun finds the rest if this one dies too.
-        for Leftover { group, claim, range } in leftovers.into_iter().rev() {
-            tracing::info!(file = %self.id(), chunk = claim.chunk(), ?range, "releasing a dead writer's claim");
-            // The holder counts up from the bottom of the band.
-            let number = || servers.host().random() as u32 | 1 << 31;
-            self.release(group, &claim, range, Closer::Successor, number).await?;
         }
-        Ok(())
     }
 
-    /// Like [`Self::read_into`], but the lost bytes of claims with a token below `opened_with` are zeros. It also returns their
-    /// file offsets. They stay lost for everybody else.
-    pub async fn read_over_lost_claims(
-        &self,
-        offset: u64,
-        out: &mut [u8],
-        opened_with: FencingToken,
-    ) -> Result<(usize, Vec<Range<u64>>)> {
-        let mut zeroed = Vec::new();
-        let in_out = |range: &Range<u64>| (range.start - offset) as usize..(range.end - offset) as usize;
-        // The nearest is last, so that the end of the file is met in order.
-        let mut unread = Vec::from_iter(std::iter::once(offset..offset + out.len() as u64));
-        while let Some(part) = unread.pop() {
-            let byte = match self.read_from_servers(part.start, &mut out[in_out(&part)]).await {
-                Ok(read) if read < in_out(&part).len() => return Ok((in_out(&part).start + read, zeroed)),
-                Ok(_) => continue,
-                Err(Error::ClaimLost(byte)) => byte,
-                Err(error) => return Err(error),
-            };
-            let Some(Leftover { claim, range, .. }) = self.open_bytes_at(byte..part.end).await? else {
-                // Another rank has written the byte meanwhile.
-                unread.push(part);
-                continue;
-            };
-            let lost = byte..claim.chunk() + u64::from(range.end);
-            let group = self.layout().piece_at(byte).group;
-            if !is_earlier(&claim, opened_with) || !self.servers().recall(group, &claim).await {
-                return Err(Error::ClaimLost(byte));
+    async fn remains_of(&self, earlier: &EarlierStream, written: &Ranges<u64>) -> Result<Remains> {
+        // The record that ends at its first claim lies in the chunk before.
+        let from = self.layout().chunk_at(earlier.claimed.start.saturating_sub(1)).start.max(earlier.start);
+        let range = from.min(earlier.claimed.start)..earlier.claimed.end;
+        let looks = Vec::from_iter(self.layout().pieces(range).map(|it| self.look_for_claims(it.in_file())));
+        let mut remains = Remains::default();
+        for look in stream::iter(looks).buffered(AT_ONCE).try_collect::<Vec<_>>().await? {
+            for source in look.claimed.iter().filter(|it| it.header.version.stream() == earlier.id) {
+                let in_file = |offset: u32| source.header.chunk() + u64::from(offset);
+                let spans = source.spans.iter().map(|span| in_file(span.start)..in_file(span.end));
+                remains.open.extend(spans.map(|span| (span, source.header.clone())));
             }
-            out[in_out(&lost)].fill(0);
-            zeroed.push(lost.clone());
-            unread
-                .extend([lost.end..part.end, part.start..lost.start].into_iter().filter(|it| !it.is_empty()));
+            let stored =
+                look.sources.iter().filter(|(span, record)| earlier.has_stored(record, span, written));
+            remains.stored.extend(stored.map(|(span, record)| (span.clone(), record.end())));
         }
-        Ok((out.len(), zeroed))
+        remains.open.sort_by_key(|(span, _)| span.start);
+        remains.stored.sort_by_key(|(span, _)| span.start);
+        Ok(remains)
     }
 
-    /// Fails if any of the bytes that [`Self::read_over_lost_claims`] has named is still lost.
-    pub async fn check_rewritten(&self, zeroed: &[Range<u64>], opened_with: FencingToken) -> Result<()> {
-        let check = |range: Range<u64>| async move {
-            let claimed = self.look_for_claims(range).await?.claimed;
-            match claimed.iter().find(|source| is_earlier(&source.header, opened_with)) {
-                Some(lost) => Err(Error::ClaimLost(lost.header.chunk() + u64::from(lost.spans[0].start))),
-                None => Ok(()),
-            }
-        };
-        let checks = Vec::from_iter(zeroed.iter().cloned().map(check));
-        stream::iter(checks).buffer_unordered(super::PIPELINE).try_collect().await
-    }
-
-    /// The open bytes of the claim that is on top at the start of `range`, as far as they go on within the range.
-    async fn open_bytes_at(&self, range: Range<u64>) -> Result<Option<Leftover>> {
-        let piece = self.layout().piece_at(range.start);
-        let start = (range.start - piece.chunk.start) as u32;
-        Ok(self.look_for_claims(range).await?.claimed.into_iter().find_map(|source| {
-            let range = source.spans.into_iter().find(|span| span.start == start)?;
-            Some(Leftover { group: piece.group, claim: source.header, range })
-        }))
-    }
-
-    /// The open bytes that follow `offset` with no gap. After a hole, it also finds the claims that the hole shows to be empty.
-    async fn leftovers_from(&self, mut offset: u64, opened_with: FencingToken) -> Result<Vec<Leftover>> {
-        let (mut leftovers, mut hole, mut chunks_left) = (Vec::new(), None, CHUNKS_AHEAD_MAX);
-        while offset < MAX_FILE_SIZE {
-            let first_byte = self.look_for_claims(offset..offset + 1).await?;
-            // Another rank of this run may have claimed ahead here, which shows that the bytes were a hole.
-            let Some(claim) = first_byte
-                .claimed
-                .first()
-                .map(|source| source.header.clone())
-                .filter(|it| is_earlier(it, opened_with))
-            else {
-                if first_byte.records > 0 {
-                    break;
-                }
-                // The later chunks are looked at all at once, because nearly always each of them begins with a hole too.
-                let next =
-                    |&start: &u64| Some(self.layout().chunk_at(start).end).filter(|&it| it < MAX_FILE_SIZE);
-                let starts = Vec::from_iter(successors(Some(offset), next).take(chunks_left + 1));
-                let looks =
-                    try_join_all(starts[1..].iter().map(|&start| self.look_for_claims(start..start + 1)))
-                        .await?;
-                let is_no_hole = |look: &Coverage| {
-                    look.records > 0 || look.claimed.iter().any(|it| is_earlier(&it.header, opened_with))
-                };
-                let Some(holes) = looks.iter().position(is_no_hole) else { break };
-                (hole, offset, chunks_left) =
-                    (Some(starts[holes]), starts[holes + 1], chunks_left - holes - 1);
-                continue;
-            };
-            let may_release = claim
-                .claim_terms()
-                .and_then(|terms| terms.anchor)
-                .is_some_and(|anchor| hole.is_none_or(|hole| anchor <= hole));
-            if !may_release {
-                break;
-            }
-            // Otherwise its holder has just closed it.
-            if let Some(leftover) =
-                self.open_bytes_at(offset..claim.end()).await?.filter(|it| it.claim == claim)
-            {
-                offset = claim.chunk() + u64::from(leftover.range.end);
-                leftovers.push(leftover);
-            }
-        }
-        Ok(leftovers)
-    }
-
+    /// The claims and the records that are on top in a range of one chunk. It reads no bytes, and recalls nothing.
     pub(super) async fn look_for_claims(&self, range: Range<u64>) -> Result<Coverage> {
-        self.look_at(range, false).await
-    }
-
-    async fn look_at(&self, range: Range<u64>, lists_origins: bool) -> Result<Coverage> {
         let piece = self.layout().pieces(range).next().expect("the range has bytes");
-        let options = ReadOptions { stops_at_claims: true, lists_origins, ..ReadOptions::default() };
-        let mut bytes = vec![0; piece.range.len()];
-        READER.scope(self.user, read::read(self.servers(), self.id(), &piece, options, &mut bytes)).await
+        let options = ReadOptions {
+            lists_claims: true,
+            lists_origins: true,
+            skips_bytes: true,
+            ..ReadOptions::default()
+        };
+        READER.scope(self.user, read::read(self.servers(), self.id(), &piece, options, &mut [])).await
     }
-}
-
-/// Whether a claim is from before the fence that gave a writer this token.
-fn is_earlier(claim: &Header, opened_with: FencingToken) -> bool {
-    claim.claim_terms().is_some_and(|terms| terms.token < opened_with)
 }

@@ -44,11 +44,6 @@ impl Environment {
         self.0.split(|&byte| byte == 0).find_map(|it| it.strip_prefix(name.as_bytes())?.strip_prefix(b"="))
     }
 
-    /// Whether a launcher has started the process as a rank, by PMIx (Open MPI, Slurm) or PMI (MPICH and its offspring).
-    pub(crate) fn is_mpi_rank(&self) -> bool {
-        ["PMIX_RANK", "PMI_RANK", "PMI_ID"].iter().any(|name| self.get(name).is_some())
-    }
-
     pub(crate) fn number(&self, name: &str) -> Option<u64> {
         str::from_utf8(self.get(name)?).ok()?.parse().ok()
     }

@@ -7,8 +7,6 @@ use client::Handle;
 use client::namespace::{Lock, LockFamily, LockMode, LockOwner};
 use fuser::{FileHandle, LockType};
 
-use crate::caller::blocking_pool::{self, JOB_TIMEOUT};
-use crate::caller::environment::Environment;
 use crate::caller::last_request::Caller;
 use crate::failure::Result;
 use crate::volume::Volume;
@@ -78,14 +76,6 @@ impl Volume {
     pub(crate) async fn set_lock(&self, caller: &Caller, request: LockRequest, wait: bool) -> Result<()> {
         let request = self.at_true_offsets(caller, request).await?;
         let handle = &self.files.opens.get(request.file)?.handle;
-        if (request.family, request.kind) == (LockFamily::Range, LockType::Write)
-            && handle.is_unknown_successor()
-            && let Some(thread) = caller.thread
-            && let Some(Ok(environment)) =
-                blocking_pool::run(caller.uid, JOB_TIMEOUT, move || Environment::of(thread)).await
-        {
-            handle.set_may_sieve(environment.is_mpi_rank());
-        }
         Ok(match request.lock() {
             Some(lock) if wait => handle.lock(lock).await,
             Some(lock) => handle.try_lock(lock).await,

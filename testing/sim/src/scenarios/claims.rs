@@ -1,10 +1,14 @@
 //! Staged troubles for writes that are buffered under claims. Each catches the sabotage of one rule.
 
 use std::pin::pin;
+use std::time::Duration;
 
-use client::namespace::{Credentials, LEASE_TIME, ROOT, RaiseBar, RenameMode};
+use client::namespace::{
+    Credentials, LEASE_TIME, Lock, LockFamily, LockMode, LockOwner, ROOT, RaiseBar, RenameMode,
+};
 use client::{Client, Error, Handle, Options};
 use futures::FutureExt;
+use futures::future::try_join;
 use protocol::Sabotage;
 use simhost::{Dice, Node, Tracing};
 use tokio::time::{sleep, timeout};
@@ -63,6 +67,10 @@ pub(crate) fn spring(rule: Sabotage, seed: u64) -> Option<Report> {
         Sabotage::FlushUnderBar => at!(holder_syncs_under_a_bar),
         Sabotage::SyncAllWithoutStreams => at!(holder_dies_after_a_syncfs),
         Sabotage::ReleaseForNeighbour => at!(neighbour_syncs_beside_a_silent_holder),
+        Sabotage::ReleaseForBystander => at!(bystander_syncs_amid_a_rerun),
+        Sabotage::ReleaseKnownWrites => at!(successor_writes_up_to_a_dead_stream),
+        Sabotage::ReleaseAfterPatch => at!(successor_patches_a_dead_streams_last_record),
+        Sabotage::ClaimUnderRangeLock => at!(holder_dies_while_it_sieves),
         _ => return None,
     })
 }
@@ -249,6 +257,62 @@ async fn job_is_rerun(scene: &mut Scene) -> Result<(), Failure> {
     demand(scene.without_holder(rerun).await == FRONTIER, "a rerun left a file of the wrong size")
 }
 
+/// Runs `work` with two descriptors that are opened once the holder has been fenced. The byte `lost` must not become a hole.
+async fn keeps_the_loss(
+    scene: &mut Scene,
+    lost: u64,
+    work: impl AsyncFnOnce([Handle; 2]) -> client::Result<()>,
+) -> Result<(), Failure> {
+    scene.rival = scene.clients[1].create_path("other", Default::default()).await.expect("all is well");
+    let look = async {
+        sleep(LEASE_TIME * 2).await;
+        let open = async || scene.clients[1].open(scene.holder.id()).await.expect("all is well");
+        let file = open().await;
+        work([file.clone(), open().await]).await.expect("all is well");
+        file.read(lost, 1).await
+    };
+    let found = scene.without_holder(look).await;
+    demand(matches!(found, Err(Error::ClaimLost(_))), "a write that had returned became a hole")
+}
+
+async fn bystander_syncs_amid_a_rerun(scene: &mut Scene) -> Result<(), Failure> {
+    keeps_the_loss(scene, FRONTIER - 1, async |[rerun, bystander]| {
+        rerun.write_through(0, &[4; STORED as usize + 1]).await?;
+        bystander.write_through(0, b"header").await?;
+        bystander.sync().await
+    })
+    .await
+}
+
+async fn successor_writes_up_to_a_dead_stream(scene: &mut Scene) -> Result<(), Failure> {
+    keeps_the_loss(scene, STORED, async |[file, _]| {
+        file.write_through(0, &[4; STORED as usize]).await?;
+        file.sync().await
+    })
+    .await
+}
+
+async fn successor_patches_a_dead_streams_last_record(scene: &mut Scene) -> Result<(), Failure> {
+    // Another descriptor's sync has the stream's record stored. The stream goes on, because it gets a write meanwhile.
+    let other = scene.clients[0].open(scene.holder.id()).await.expect("all is well");
+    let write = sleep(Duration::from_micros(1)).then(|()| scene.holder.write(FRONTIER, b"lost"));
+    try_join(other.drain_for_close(), write).await.expect("all is well");
+    keeps_the_loss(scene, FRONTIER, async |[file, _]| {
+        file.write_through(FRONTIER - 1, &[4]).await?;
+        file.sync().await
+    })
+    .await
+}
+
+async fn holder_dies_while_it_sieves(scene: &Scene) -> Result<(), Failure> {
+    let (family, owner, mode) = (LockFamily::Range, LockOwner(1), LockMode::Exclusive);
+    let lock = Lock { family, owner, mode, range: FRONTIER..=FRONTIER + 3, pid: 0, uid: 0 };
+    scene.holder.lock(lock).await.expect("all is well");
+    scene.holder.write(FRONTIER, b"last").await.expect("all is well");
+    let found = scene.without_holder(scene.rival.read(FRONTIER, 4)).await;
+    demand(found.is_ok_and(|bytes| bytes == "last"), "a rerun could not read what a sieve had written")
+}
+
 async fn disks_fill_up(scene: &Scene) -> Result<(), Failure> {
     scene.holder.sync().await.expect("all is well");
     scene.servers.iter().for_each(|server| server.set_capacity(server.used() + (1 << 20)));
@@ -295,7 +359,7 @@ mod tests {
             .iter()
             .flat_map(|&rule| (0..STAGED_SEEDS).filter_map(move |seed| spring(rule, seed)));
         let outcomes = Vec::from_iter(reports.map(|report| report.outcome.map_err(|it| it.to_string())));
-        assert_eq!(outcomes.len(), 17 * 3);
+        assert_eq!(outcomes.len(), 21 * 3);
         assert_eq!(outcomes.into_iter().find_map(Result::err), None);
     }
 }

@@ -201,16 +201,19 @@ impl Worker {
         None
     }
 
-    /// A rerun makes the lost call again. If no call had this byte, writing it must be enough to end all that was claimed after it.
+    /// A rerun makes the lost call again, and those that follow it with no gap. If no call had this byte, writing it must be enough to end all that was claimed after it.
     fn rerun_end(&self, lost: u64) -> u64 {
         let ledger = &*self.workload.0.ledger.lock();
         let (judge, file) = (Judge { workload: &self.workload, ledger }, self.file().map(|(_, file)| file));
         let may_be_lost = |it: &Claimer| it.is_buffered || !it.event.is_definite();
         let calls = judge.events().filter_map(|it| judge.claimer(it)).filter(may_be_lost);
-        calls
-            .filter(|it| Some(it.file) == file && it.offset <= lost)
-            .map(|it| it.end)
-            .fold(lost + 1, u64::max)
+        let mut calls =
+            Vec::from_iter(calls.filter(|it| Some(it.file) == file).map(|it| (it.offset, it.end)));
+        calls.sort();
+        let written = calls
+            .into_iter()
+            .fold(lost, |so_far, (offset, end)| if offset <= so_far { so_far.max(end) } else { so_far });
+        written.max(lost + 1)
     }
 
     async fn first_lost_byte(&self, mut end: u64) -> Option<u64> {

@@ -5,8 +5,7 @@
 //! its bytes goes to the servers, so each byte is still flushed only once.
 //!
 //! A write may also leave a *gap* before it, which stays claimed. A gap that no write fills is released, but only once the stream has
-//! ended and all its flushes have landed. So a hole still proves that no later claim of the stream has a lost write, which a rerun
-//! relies on: see `journal/rewrites.md`.
+//! ended and all its flushes have landed.
 
 use std::collections::VecDeque;
 use std::ops::Range;

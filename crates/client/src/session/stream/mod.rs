@@ -25,6 +25,7 @@
 //! | `task.rs` | Claims ahead, flushes, and ends the stream |
 //! | `losses.rs` | Says who must hear of a claim that could not be closed |
 //! | `others.rs` | Deals with other writers' claims, in a sync or a rerun |
+//! | `rewritten.rs` | Remembers where a rerun's descriptor has written |
 //!
 //! Invariants:
 //!
@@ -42,6 +43,7 @@ mod losses;
 pub(super) mod memory;
 mod others;
 mod reads;
+mod rewritten;
 mod rooms;
 mod state;
 mod syncs;
@@ -53,10 +55,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::BoxFuture;
+use protocol::{Sabotage, sabotaged};
 use tokio::time::timeout;
 
 use super::Handle;
 use crate::{Buffering, Result};
+pub(super) use rewritten::Rewritten;
 use rooms::Writer;
 pub(super) use state::WaitingWrites;
 use state::{Offer, Phase, State, Stream};
@@ -171,7 +175,7 @@ impl Handle {
         if let Some(change) = watch.begin_change()? {
             let lease = change.lease();
             change.conclude();
-            if watch.session.standing_lease() != Some(lease) {
+            if watch.session.standing_lease() != Some(lease) || self.may_be_sieving() {
                 return Ok(None);
             }
         }
@@ -196,7 +200,16 @@ impl Handle {
         Ok(stream.inspect(|stream| watch.session.host.detach(stream.clone().run(self.clone()))))
     }
 
+    /// MPI-IO's *data sieving* write-locks a range, reads it, changes parts, and writes all of it back. Its rerun could not read
+    /// lost bytes, so writes under such a lock claim none. Buffering would gain little, because the unlock waits for the flush.
+    fn may_be_sieving(&self) -> bool {
+        let (watch, state) = (&self.0.watch, self.0.watch.session.state.lock());
+        let open = state.files.get(&watch.id).filter(|_| !sabotaged(Sabotage::ClaimUnderRangeLock));
+        open.is_some_and(|open| open.holdings.has_write_lock_on_a_range(watch.descriptor))
+    }
+
     fn offer_to(&self, stream: &Arc<Stream>, offset: u64, bytes: &[u8]) -> Offer {
+        self.note_write(offset, bytes.len());
         let (session, user) = (&self.0.watch.session, self.0.watch.user);
         let memory = session.stream_memory.as_ref().expect("only a client with that memory begins a stream");
         let writer = Writer { layout: self.layout(), memory, user, host: &session.host };

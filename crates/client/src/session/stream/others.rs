@@ -1,22 +1,54 @@
 //! What a descriptor does about the claims of other writers, living or dead.
 
-use std::ops::RangeInclusive;
+use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 
-use protocol::FencingToken;
+use data::{EarlierStream, File};
+use protocol::{FencingToken, Sabotage, sabotaged};
 
+use super::rewritten::Rewritten;
+use crate::Result;
 use crate::session::Handle;
-use crate::{Error, Result};
+use crate::session::writers::Standing;
+
+/// The file's token when this writer began, if the file may have claims with a lower one.
+fn successors_token(standing: &Standing) -> Option<FencingToken> {
+    let token =
+        if sabotaged(Sabotage::ReleaseForNeighbour) { FencingToken(u64::MAX) } else { standing.first_token };
+    Some(token).filter(|&token| token > FencingToken::default())
+}
+
+/// Only a node's first call asks the servers, and none does if the file was never fenced.
+async fn earlier_streams<'a>(standing: &'a Standing, file: &File) -> Result<&'a [EarlierStream]> {
+    let Some(token) = successors_token(standing) else { return Ok(&[]) };
+    Ok(standing.earlier_streams.get_or_try_init(|| Box::pin(file.earlier_streams(token))).await?)
+}
 
 impl Handle {
     /// For `fsync` and `close`: see [`data::File::end_lost_streams`].
     pub async fn end_lost_streams(&self) -> Result<()> {
-        let watch = &self.0.watch;
-        let Some(standing) = watch.standing.get().filter(|_| watch.buffer.streams.are_allowed()) else {
-            return Ok(());
-        };
-        self.check_sieved(&(0..=u64::MAX)).await?;
-        Box::pin(self.file().end_lost_streams(standing.first_token)).await
+        let written = self.0.watch.rewritten.lock().as_ref().map(Rewritten::all);
+        let Some((standing, written)) = self.standing_if_successor().zip(written) else { return Ok(()) };
+        let streams = earlier_streams(standing, self.file()).await?;
+        Box::pin(self.file().end_lost_streams(streams, &written)).await
+    }
+
+    /// Call it for each write, by whatever way that goes.
+    pub(in crate::session) fn note_write(&self, offset: u64, length: usize) {
+        let Some(standing) = self.standing_if_successor().filter(|_| length > 0) else { return };
+        let (call, rewritten) =
+            (offset..offset.saturating_add(length as u64), &mut *self.0.watch.rewritten.lock());
+        if let Some(rewritten) = rewritten {
+            return rewritten.note(call);
+        }
+        *rewritten = Some(Rewritten::new(call));
+        // The servers' answers list the rerun's own claims too, so it is cheapest to ask before there are many.
+        let (standing, file) = (standing.clone(), self.file().without_descriptor());
+        self.0.watch.session.host.detach(async move {
+            if let Err(error) = earlier_streams(&standing, &file).await {
+                tracing::debug!(%error, file = %file.id(), "the next sync will look for dead streams again");
+            }
+        });
     }
 
     /// For `fsync`. A node that has not changed the file can only be asking about others' writes, as `sync FILE` does. One that
@@ -30,66 +62,15 @@ impl Handle {
         Box::pin(self.file().close_claims()).await
     }
 
-    /// The token with which it was opened, if the file may have claims with a lower one.
-    fn successors_token(&self) -> Option<FencingToken> {
-        let standing = self.0.watch.standing.get().filter(|_| self.0.watch.buffer.streams.are_allowed())?;
-        Some(standing.first_token).filter(|&token| token > FencingToken::default())
+    fn standing_if_successor(&self) -> Option<&Arc<Standing>> {
+        let standing = self.0.watch.standing.get().filter(|_| self.0.watch.buffer.streams.are_allowed());
+        standing.filter(|standing| successors_token(standing).is_some())
     }
 
-    /// Whether this descriptor writes over a dead writer's claims. This client must then make its writes itself, and give no
-    /// [pass](Self::pass), because [`Self::end_lost_streams`] goes by where they end. A file that was never fenced costs no request.
+    /// Whether this descriptor may write over a dead writer's stream. This client must then make its writes itself, and give no
+    /// [pass](Self::pass), because [`Self::end_lost_streams`] goes by where they lie.
     pub async fn is_rerun_over_claims(&self) -> Result<bool> {
-        let Some(token) = self.successors_token() else { return Ok(false) };
-        let look = || Box::pin(self.file().may_have_earlier_claims(token));
-        self.0.watch.has_earlier_claims.get_or_try_init(look).await.copied()
-    }
-
-    /// Whether this descriptor is a rerun's, and nobody has yet [said](Self::set_may_sieve) whose.
-    pub fn is_unknown_successor(&self) -> bool {
-        self.successors_token().is_some() && self.0.watch.may_sieve.get().is_none()
-    }
-
-    /// Says whether this descriptor's locked reads may be MPI-IO's: see [`Self::read_for_sieving`]. Only the first call counts.
-    pub fn set_may_sieve(&self, may_sieve: bool) {
-        self.0.watch.may_sieve.get_or_init(|| may_sieve);
-    }
-
-    /// Fails if this descriptor has been given zeros for bytes that are still lost, because then it was no sieve, and its program
-    /// has a wrong answer. It is for an unlock, `fsync` and `close`.
-    pub(in crate::session) async fn check_sieved(&self, within: &RangeInclusive<u64>) -> Result<()> {
-        let watch = &self.0.watch;
-        let Some(standing) = watch.standing.get() else { return Ok(()) };
-        let mut zeroed = watch.read_as_zeros.lock().clone();
-        zeroed.retain(|range| range.start <= *within.end() && *within.start() < range.end);
-        Box::pin(self.file().check_rewritten(&zeroed, standing.first_token)).await?;
-        watch.read_as_zeros.lock().retain(|range| !zeroed.contains(range));
-        Ok(())
-    }
-
-    /// Repeats a read that has met a lost claim, for MPI-IO's *data sieving*. That write-locks a range, reads it, changes
-    /// parts, and writes all of it back. So a rerun could never write over lost bytes unless it read them as zeros.
-    ///
-    /// A database that locks a record makes the very same calls, and would take the zeros for its data. So only a descriptor that
-    /// is [known](Self::set_may_sieve) to be an MPI rank's gets them, and not under a lock to the end of the file.
-    pub(in crate::session) async fn read_for_sieving(
-        &self,
-        offset: u64,
-        out: &mut [u8],
-        lost: u64,
-    ) -> Result<usize> {
-        let (watch, bytes) = (&self.0.watch, offset..=offset.saturating_add(out.len() as u64 - 1));
-        let is_sieve = watch.may_sieve.get() == Some(&true) && {
-            let state = watch.session.state.lock();
-            state
-                .files
-                .get(&watch.id)
-                .is_some_and(|open| open.holdings.has_write_lock_on(watch.descriptor, &bytes))
-        };
-        let standing = watch.standing.get().filter(|_| is_sieve).ok_or(Error::ClaimLost(lost))?;
-        let (read, zeroed) = self.file().read_over_lost_claims(offset, out, standing.first_token).await?;
-        let noted = &mut *watch.read_as_zeros.lock();
-        noted.retain(|range| !zeroed.contains(range));
-        noted.extend(zeroed);
-        Ok(read)
+        let Some(standing) = self.standing_if_successor() else { return Ok(false) };
+        Ok(!earlier_streams(standing, self.file()).await?.is_empty())
     }
 }

@@ -10,6 +10,7 @@ use futures::future::BoxFuture;
 use host::Charge;
 use layout::Layout;
 use parking_lot::Mutex;
+use protocol::Forecast;
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
@@ -66,6 +67,8 @@ pub(super) struct State {
     pub phase: Phase,
     pub start: u64,
     pub frontier: u64,
+    /// Where a write first left a gap.
+    pub first_gap: Option<u64>,
     /// If the stream is for a single call, where that ends.
     pub call_end: Option<u64>,
     /// How far the last write that was offered reaches, and when that was.
@@ -109,6 +112,14 @@ pub(super) struct Record {
 impl State {
     pub fn claimed_until(&self) -> u64 {
         self.claims.back().map_or(self.frontier, |claim| claim.range().end)
+    }
+
+    /// For a new claim. A stream begins only for a write that is waiting, so its first byte counts as written unless that skips it.
+    pub fn forecast(&self) -> Forecast {
+        Forecast {
+            start: self.start,
+            written_until: self.first_gap.unwrap_or(self.frontier.max(self.start + 1)),
+        }
     }
 
     /// Every byte before this is stored or lost.
@@ -183,6 +194,7 @@ impl Stream {
             phase: Phase::Accepting,
             start,
             frontier: start,
+            first_gap: None,
             call_end,
             wanted: start + 1,
             last_offer: Instant::now(),
@@ -335,6 +347,7 @@ impl Stream {
             return Offer::Wait;
         }
         state.backlog.note_admitted(state.last_offer);
+        state.first_gap = state.first_gap.or((offset > state.frontier).then_some(state.frontier));
         state.kept.write(offset, bytes, writer.host.uptime());
         (state.frontier, state.writes) = (frontier, state.writes.wrapping_add(1));
         while state.claims.pop_front_if(|claim| claim.range().end <= frontier).is_some() {

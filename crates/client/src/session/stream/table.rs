@@ -235,10 +235,12 @@ impl Streams {
     pub(super) fn begin_if_due(&self, descriptor: u64, call: Range<u64>, file: &File) -> Option<Arc<Stream>> {
         let table = &mut *self.table.lock();
         self.has_writers.store(KEEPS_BYTES, Relaxed);
+        let offset = call.start;
         let call = if KEEPS_BYTES { table.study(descriptor, call, file)? } else { call };
         let stream = Arc::new(table.new_stream(descriptor, call, file.layout().chunk_at(0).end)?);
         {
             let state = &mut *stream.state.lock();
+            state.first_gap = (offset > state.start).then_some(state.start);
             state.manner =
                 if state.call_end.is_some() { Manner::Appends } else { table.habits.of(descriptor).manner };
         }

@@ -13,7 +13,7 @@ use futures::StreamExt;
 use futures::future::{BoxFuture, OptionFuture, join_all};
 use futures::stream::FuturesUnordered;
 use layout::{Layout, MAX_FILE_SIZE};
-use protocol::claim::CHUNKS_AHEAD_MAX;
+use protocol::claim::{CHUNKS_AHEAD_MAX, StreamId};
 use protocol::{Sabotage, sabotaged};
 use tokio::time::{Instant, sleep};
 
@@ -51,7 +51,7 @@ impl Stream {
     /// Runs until the stream has ended, and keeps its descriptor open until then.
     pub(super) async fn run(self: Arc<Self>, handle: Handle) {
         let (mut storing, mut reserving) = (FuturesUnordered::<BoxFuture<bool>>::new(), None);
-        let mut tick = pin!(sleep(TICK));
+        let (id, mut tick) = (StreamId(handle.0.watch.session.host.random()), pin!(sleep(TICK)));
         loop {
             {
                 let state = &mut *self.state.lock();
@@ -71,8 +71,8 @@ impl Stream {
                 let starts =
                     if reserving.is_none() { state.next_claims(handle.layout()) } else { Vec::new() };
                 if !starts.is_empty() {
-                    let purpose = state.call_end.map_or(Purpose::Forecast(state.frontier), Purpose::Call);
-                    reserving = Some(Box::pin(self.reserve(handle.file(), starts, purpose)));
+                    let purpose = state.call_end.map_or(Purpose::Forecast(state.forecast()), Purpose::Call);
+                    reserving = Some(Box::pin(self.reserve(handle.file(), id, starts, purpose)));
                 }
             }
             tokio::select! {
@@ -122,10 +122,17 @@ impl Stream {
     }
 
     /// Reserves chunks from these offsets on, all at once. Returns the claims up to the first gap, and whether there was one.
-    async fn reserve(&self, file: &File, starts: Vec<u64>, purpose: Purpose) -> (Vec<Arc<Claim>>, bool) {
+    async fn reserve(
+        &self,
+        file: &File,
+        id: StreamId,
+        starts: Vec<u64>,
+        purpose: Purpose,
+    ) -> (Vec<Arc<Claim>>, bool) {
         let mut claims = Vec::new();
         for claim in
-            join_all(starts.into_iter().map(|start| file.reserve(start, purpose, self.news.clone()))).await
+            join_all(starts.into_iter().map(|start| file.reserve(id, start, purpose, self.news.clone())))
+                .await
         {
             let Some(claim) = claim else { return (claims, true) };
             let Range { start, end } = claim.range();
@@ -161,14 +168,13 @@ impl Stream {
         join_all(claims.into_iter().map(release)).await;
     }
 
-    /// Call it once all flushes have ended. If one has failed, the gaps stay claimed: see [`super::kept`].
+    /// Call it once all flushes have ended. If one has failed, the gaps stay claimed.
     async fn release_gaps(&self, handle: &Handle) {
         let blocks = {
             let state = &mut *self.state.lock();
             Some(mem::take(&mut state.gaps)).filter(|_| !state.has_failed_a_flush)
         };
-        // The furthest go first, so that what is left of a gap always follows a write, where a rerun looks for it.
-        for gaps in blocks.into_iter().flatten().rev() {
+        for gaps in blocks.into_iter().flatten() {
             if let Err(error) = handle.0.watch.buffer.streams.unless_abandoned(gaps.release()).await {
                 return handle.note_lost_claim(error, gaps.claim.range());
             }

@@ -2,6 +2,7 @@
 
 use client::Error;
 use client::namespace::{LEASE_TIME, Lock, LockFamily, LockMode, LockOwner};
+use futures::future::join;
 
 use super::faults::{cut_off, die_while_buffering, with_full_disks};
 use super::*;
@@ -122,6 +123,7 @@ fn a_successor_knows_whether_it_writes_over_a_dead_writers_claims() {
         assert!(rerun.is_rerun_over_claims().await.unwrap());
         write(&rerun, 2, 0..MIB / 2, MIB).await;
         rerun.sync().await.unwrap();
+        drop(rerun);
         sleep(seconds(5)).await;
         assert!(!open(&other).await.is_rerun_over_claims().await.unwrap());
     });
@@ -143,48 +145,126 @@ fn a_truncate_that_leaves_lost_bytes_does_not_let_the_file_be_published() {
 }
 
 #[test]
-fn lost_bytes_are_zeros_only_to_a_successors_rank_that_has_write_locked_a_range_and_must_write_them_back() {
+fn lost_bytes_fail_to_read_under_a_write_lock_too() {
     with_two_clients(async |site, holder, other| {
-        let survivor = open(&other).await;
         die_while_buffering(site, &holder, 0).await;
-        sleep(2 * LEASE_TIME).await;
-        let is_refused =
-            async |file: &Handle| matches!(file.read(0, MIB as usize / 4).await, Err(Error::ClaimLost(_)));
-        survivor.set_may_sieve(true);
-        survivor.lock(lock(LockMode::Exclusive, 0..MIB / 4)).await.unwrap();
-        assert!(is_refused(&survivor).await);
-        drop(survivor);
-        sleep(seconds(1)).await;
-
-        let third = site.client("third").await;
-        let (database, rerun) = (open(&third).await, open(&third).await);
-        database.lock(lock(LockMode::Exclusive, 0..MIB / 4)).await.unwrap();
-        assert!(is_refused(&database).await);
-        database.unlock(LockFamily::Range, LockOwner(1), Lock::EVERYTHING).await.unwrap();
-
-        rerun.set_may_sieve(true);
-        rerun.write(MIB / 8, &pattern(2, MIB / 8..MIB / 8 + CALL)).await.unwrap();
-        assert!(is_refused(&rerun).await);
-        rerun.lock(lock(LockMode::Shared, 0..MIB / 4)).await.unwrap();
-        assert!(is_refused(&rerun).await);
-        for end in [MIB / 4 - 1, 1 << 63] {
-            rerun.lock(lock(LockMode::Exclusive, 0..end)).await.unwrap();
-            assert!(is_refused(&rerun).await);
-            rerun.unlock(LockFamily::Range, LockOwner(1), Lock::EVERYTHING).await.unwrap();
-        }
+        let rerun = open(&other).await;
         rerun.lock(lock(LockMode::Exclusive, 0..MIB / 4)).await.unwrap();
-        let mut expected = pattern(0, 0..WARM_UP);
-        expected.resize(MIB as usize / 8, 0);
-        expected.extend(pattern(2, MIB / 8..MIB / 8 + CALL));
-        expected.resize(MIB as usize / 4, 0);
-        assert_same(&rerun.read(0, MIB as usize / 4).await.unwrap(), &expected);
-        assert!(is_refused(&open(&other).await).await, "the bytes stay lost for others");
-        assert!(matches!(rerun.sync().await, Err(Error::ClaimLost(WARM_UP))));
-        let unlock = rerun.unlock(LockFamily::Range, LockOwner(1), Lock::EVERYTHING);
-        assert!(matches!(unlock.await, Err(Error::ClaimLost(WARM_UP))));
-        rerun.write(0, &expected).await.unwrap();
-        rerun.sync().await.unwrap();
+        assert!(matches!(rerun.read(0, MIB as usize / 4).await, Err(Error::ClaimLost(WARM_UP))));
     });
+}
+
+#[test]
+fn writes_under_a_lock_on_a_range_outlive_their_node_and_those_under_a_whole_file_lock_are_buffered() {
+    with_two_clients(async |site, holder, other| {
+        let (sieved, whole) =
+            (open(&holder).await, holder.create_path("g", Default::default()).await.unwrap());
+        sieved.lock(lock(LockMode::Exclusive, 0..MIB)).await.unwrap();
+        assert_eq!(write(&sieved, 0, 0..MIB / 2, CALL).await, 0);
+        whole.lock(Lock { range: Lock::EVERYTHING, ..lock(LockMode::Exclusive, 0..1) }).await.unwrap();
+        buffer(&whole, 0..MIB / 2).await;
+        site.world.node("holder").kill();
+        assert_same(&read_all(&open(&other).await).await, &pattern(0, 0..MIB / 2));
+    });
+}
+
+async fn is_lost(file: &Handle, byte: u64) -> bool {
+    matches!(file.read(byte, 1).await, Err(Error::ClaimLost(_)))
+}
+
+const FLUSHED: u64 = 2 * WARM_UP;
+
+/// The holder's record ends at [`FLUSHED`], and one more call is lost.
+async fn die_after_a_flush(site: &Site, holder: &Client, other: &Client) {
+    let file = open(holder).await;
+    write(&file, 0, 0..FLUSHED, CALL).await;
+    // Another descriptor's sync stores a stream's writes, and the stream goes on if it has one waiting.
+    let go_on = open(holder).await;
+    join(go_on.drain_for_close(), async {
+        sleep(Duration::from_micros(1)).await;
+        write(&file, 0, FLUSHED..FLUSHED + CALL, CALL).await
+    })
+    .await
+    .0
+    .unwrap();
+    site.world.node("holder").kill();
+    let reader = other.open_for(file.id(), Access::READ).await.unwrap();
+    assert_eq!([is_lost(&reader, FLUSHED - 1).await, is_lost(&reader, FLUSHED).await], [false, true]);
+}
+
+#[test]
+fn a_patch_leaves_a_dead_streams_writes_lost() {
+    with_two_clients(async |site, holder, other| {
+        die_while_buffering(site, &holder, 0).await;
+        for patch in [0..WARM_UP, WARM_UP - 4..WARM_UP, MIB / 4..MIB / 4 + 4] {
+            let patcher = open(&other).await;
+            write(&patcher, 2, patch.clone(), MIB).await;
+            patcher.sync().await.unwrap();
+            assert!(is_lost(&patcher, patch.end).await, "{patch:?}");
+        }
+    });
+}
+
+#[test]
+fn a_patch_that_ends_where_a_dead_streams_records_end_leaves_its_writes_lost() {
+    with_two_clients(async |site, holder, other| {
+        die_after_a_flush(site, &holder, &other).await;
+        let patcher = open(&other).await;
+        write(&patcher, 2, FLUSHED - 4..FLUSHED, MIB).await;
+        patcher.sync().await.unwrap();
+        assert!(is_lost(&patcher, FLUSHED).await);
+    });
+}
+
+#[test]
+fn only_a_descriptor_that_has_written_to_a_dead_stream_ends_it() {
+    with_two_clients(async |site, holder, other| {
+        die_while_buffering(site, &holder, 0).await;
+        let (rerun, bystander) = (open(&other).await, open(&other).await);
+        write(&rerun, 2, 0..MIB / 4, MIB).await;
+        bystander.write(0, b"header").await.unwrap();
+        bystander.sync().await.unwrap();
+        assert!(is_lost(&bystander, MIB / 4).await);
+    });
+}
+
+#[test]
+fn a_rerun_that_stops_short_of_what_the_dead_stream_is_known_to_have_written_leaves_the_rest_lost() {
+    with_two_clients(async |site, holder, other| {
+        let file = open(&holder).await;
+        // A descriptor that has read keeps its bytes. Half way through the first chunk, it has claimed the second.
+        write(&file, 0, 0..CALL, CALL).await;
+        file.read(0, 1).await.unwrap();
+        write(&file, 0, CALL..file.layout().chunk_at(0).end / 2, CALL).await;
+        sleep(seconds(1)).await;
+        site.world.node("holder").kill();
+        let rerun = open(&other).await;
+        write(&rerun, 2, 0..WARM_UP + CALL, MIB).await;
+        rerun.sync().await.unwrap();
+        assert!(is_lost(&rerun, WARM_UP + CALL).await);
+    });
+}
+
+#[test]
+fn a_rerun_with_more_ranks_ends_with_a_sound_file_whichever_rank_syncs_last() {
+    // The last rank may have a single byte, and the data may end where the dead stream's records do.
+    for (split, end) in
+        [(WARM_UP + CALL, FLUSHED + CALL), (FLUSHED + 1, FLUSHED + CALL), (FLUSHED - 1, FLUSHED)]
+    {
+        for order in [[0, 1], [1, 0]] {
+            with_two_clients(async |site, holder, other| {
+                die_after_a_flush(site, &holder, &other).await;
+                let third = site.client_with("third", write_behind()).await;
+                let ranks = [(open(&other).await, 0..split), (open(&third).await, split..end)];
+                for (rank, slab) in order.map(|nth| &ranks[nth]) {
+                    write(rank, 2, slab.clone(), 50_000).await;
+                    rank.sync().await.unwrap();
+                }
+                assert_same(&read_all(&ranks[0].0).await, &pattern(2, 0..end));
+                other.rename(ROOT, b"f", ROOT, b"checkpoint", RenameMode::Replace).await.unwrap();
+            });
+        }
+    }
 }
 
 #[test]
@@ -196,10 +276,8 @@ fn a_rerun_waits_for_the_dead_holder_once_and_not_for_each_of_its_claims() {
         sleep(seconds(1)).await;
         site.world.node("holder").kill();
         let (rerun, began) = (open(&other).await, site.world.elapsed());
-        rerun.set_may_sieve(true);
         for start in (16..32).map(|nth| nth * MIB) {
-            rerun.lock(lock(LockMode::Exclusive, start..start + 1)).await.unwrap();
-            assert_eq!(rerun.read(start, 1).await.unwrap(), [0].as_slice());
+            assert!(is_lost(&rerun, start).await);
         }
         assert!(site.world.elapsed() - began < seconds(6), "in simulated time");
     });

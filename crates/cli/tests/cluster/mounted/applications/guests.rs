@@ -366,7 +366,7 @@ async fn a_writer_cannot_reach_another_file_or_make_records_that_nobody_could_ou
         &|header| header.kind = protocol::RecordKind::Flush,
         &|header| header.kind = protocol::RecordKind::Release { end: 4096 },
         &|header| {
-            let terms = protocol::ClaimTerms { end: 4096, token: Default::default(), anchor: Some(0) };
+            let terms = protocol::ClaimTerms { end: 4096, token: Default::default(), forecast: None };
             header.kind = protocol::RecordKind::Claim(terms)
         },
         &|header| header.file = guest.other,
