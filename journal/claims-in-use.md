@@ -40,7 +40,7 @@ Independent testing, by a model, renamed such a file. A truncate that does not e
 
 **Another mistake.** Any sighting of a release counted, since a release is true whoever says it. But a silent holder can leave one on a single member. Independent testing, by a model, wiped such a server once:
 a rename had succeeded, and the unwritten end of the claim then gave `EIO`. No written byte was involved.
-Before a file is published, a release now counts only if it is complete, and an undecided one goes to a settler. Other reads and sizes still take any, so for them a hole can turn into lost bytes. The models do not have this rule, and only a unit test stages it.
+Before a file is published, a release now counts only if it is complete, and an undecided one goes to a settler. Other reads and sizes still take any, so for them a hole can turn into lost bytes. The model has this rule (`claims-publish-any-release`), and a unit test stages it.
 
 ## A directory's rename
 
@@ -55,7 +55,7 @@ Before a file is published, a release now counts only if it is complete, and an 
 | **The first for up to 256 entries, and otherwise the second, in pages of 256** | Chosen. No request does more than that. If the first page is the last and is empty, the rename costs no second request. |
 
 The files whose writer had ended with no report could not be listed, since all that showed it was a missing row. So the mark that a truncate used to leave is now made at the writer's end, which also makes it independent of truncates.
-We did not time a rename. These limits remain:
+The model has the refusal and the mark (`claims-publish-blind-directory`, `-by-known-size`), but not the search. We did not time a rename. These limits remain:
 
 - A file keeps its mark until it is emptied or deleted, so each rename of its directory surveys it again, even after a sound rerun.
 - A writer that a restore has forgotten is not found. A file's own rename still finds its claims.
