@@ -17,7 +17,7 @@ use protocol::quorum::{
     MemberState, Tally, has_core_majority, is_complete_at_once, is_quorum, may_confirm, stops_writes,
 };
 use protocol::size::Reach;
-use protocol::store::{Ack, Kept};
+use protocol::store::{Ack, Kept, PendingChange};
 use protocol::{GroupId, Header, Mark, Seat, Seats, Timestamp, Version};
 
 use crate::seating::Seating;
@@ -48,6 +48,8 @@ pub(crate) struct Heard {
     pub(crate) floor: Version,
     /// The same over all phases, for a flush: it is complete whatever lies above it.
     pub(crate) highest_ever: Version,
+    /// See [`Ack::pending`].
+    pub(crate) pending: Option<PendingChange>,
     /// For a record that cannot rise to `highest`: see [`Version::highest_of`].
     pub(crate) highest_counter: u64,
     /// Whether any of them knows another record or intent in the range. Only staging asks that.
@@ -395,6 +397,7 @@ impl Heard {
         self.highest = self.highest.max(ack.highest);
         self.floor = self.floor.max(ack.floor);
         self.highest_ever = self.highest_ever.max(ack.highest);
+        self.pending = self.pending.max(ack.pending);
         self.highest_counter = self.highest_counter.max(ack.highest.counter);
         self.overwrites |= ack.overwrites;
         self.prefers_wide |= ack.prefers_wide;

@@ -272,6 +272,8 @@ pub struct Ack {
     pub cursor: Option<OfferCursor>,
     /// It knows another record or intent that overlaps this one. It looks only for [`WriteMode::Stage`].
     pub overwrites: bool,
+    /// In the first round of a flush, a change that has not landed here yet and would land over it.
+    pub pending: Option<PendingChange>,
     /// Its narrow records take so much of its free room that it wants no more of those that waste any.
     pub prefers_wide: bool,
     /// How much of its disk can take no more fragments. Writers with spare seats go around the fullest servers.
@@ -290,6 +292,15 @@ pub struct Ack {
     pub server_micros: u32,
     /// The part of that which was a wait for the disk.
     pub disk_micros: u32,
+}
+
+/// A change that may still take effect, even if its caller has died.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum PendingChange {
+    /// The highest intent that overlaps the record.
+    Write(Version),
+    /// The file is barred.
+    Truncate,
 }
 
 /// What a member has of a write that it acknowledges.
@@ -329,6 +340,7 @@ impl Ack {
             kept,
             cursor: None,
             overwrites: false,
+            pending: None,
             prefers_wide: false,
             full_percent: 0,
             needs_wide: false,

@@ -9,9 +9,9 @@ use futures::future::OptionFuture;
 use protocol::position::SignedPosition;
 use protocol::quiesce::Stops;
 use protocol::quorum::{MemberState, takes_offers};
-use protocol::store::{Ack, Answer, Kept, Prime, Primed, Priority, Refusal, Write, WriteMode};
+use protocol::store::{Ack, Answer, Kept, PendingChange, Prime, Primed, Priority, Refusal, Write, WriteMode};
 use protocol::users::Limit;
-use protocol::{At, FencingToken, FileEvent, FileId, Header, Sabotage, Timestamp, sabotaged};
+use protocol::{At, FencingToken, FileEvent, FileId, Header, RecordKind, Sabotage, Timestamp, sabotaged};
 
 use crate::bulk::Bulk;
 use crate::leases::watches::{Recall, Told};
@@ -325,6 +325,11 @@ impl Member {
         let (highest, floor) = shard.versions_around(header)?;
         let highest = header.version.highest_of(rival.into_iter().chain([highest]));
         let (written, reach) = (shard.highest_stamp(header)?, shard.reach(header.file)?);
-        Ok(Ack { written, reach, ..Ack::new(kept, self.word(), (highest, floor)) })
+        let pending = match header.kind {
+            RecordKind::Flush if shard.is_barred(header.file)? => Some(PendingChange::Truncate),
+            RecordKind::Flush => rival.filter(|it| it.claim() > header.version).map(PendingChange::Write),
+            _ => None,
+        };
+        Ok(Ack { written, reach, pending, ..Ack::new(kept, self.word(), (highest, floor)) })
     }
 }

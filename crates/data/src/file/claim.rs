@@ -32,7 +32,7 @@ use super::filling::Filling;
 use super::thaw::AcceptTimes;
 use crate::flight::{HeldBack, RETRY, Sender};
 use crate::round::{Attempts, Event, Round, Stop};
-use crate::sending::Outcome;
+use crate::sending::{Heard, Outcome};
 use crate::servers::GroupConns;
 use crate::watches::SessionTerm;
 use crate::write::Draft;
@@ -276,7 +276,7 @@ impl File {
             .map(drop)
     }
 
-    /// Stores a flush or a release, and returns the highest version that a member knew on its bytes. Each attempt needs a
+    /// Stores a flush or a release, and returns what the members knew of its bytes. Each attempt needs a
     /// version of its own, because a settler may drop an earlier one.
     async fn store_under(
         &self,
@@ -285,7 +285,7 @@ impl File {
         kind: RecordKind,
         closer: Closer,
         number: impl Fn() -> u32 + Sync,
-    ) -> Result<Version> {
+    ) -> Result<Heard> {
         let (servers, writer, generation) = (self.servers(), self.versions(), claim.version.generation);
         let attempt = async |roster: &Arc<GroupConns>, may_offer: bool| {
             self.shared.layout_check.admit(self.id(), self.layout(), roster.group.epoch).await?;
@@ -302,21 +302,21 @@ impl File {
                 if is_raised { Version { counter: version.counter + (1 << 40), ..version } } else { version };
             let (stripe, kind) = (draft.stripe.clone(), kind.clone());
             let header = Header { file: self.id(), user: self.user, version, epoch, time, stripe, kind };
-            let highest =
+            let heard =
                 self.send_once(roster, &header, &draft.fragments, &draft.held_back, may_offer).await?;
-            Ok::<_, Stop>(highest.map(|highest| (header, highest)))
+            Ok::<_, Stop>(heard.map(|heard| (header, heard)))
         };
         let attempts = async {
             let (mut attempts, mut may_offer, began) = (Attempts::default(), true, Instant::now());
             loop {
                 let roster = servers.roster(draft.group)?;
                 match attempt(&roster, may_offer).await {
-                    Ok(Some((header, highest))) if header.is_release() => return Ok(highest),
-                    Ok(Some((header, highest))) => {
+                    Ok(Some((header, heard))) if header.is_release() => return Ok(heard),
+                    Ok(Some((header, heard))) => {
                         writer.note_reach(Reach::from(&header));
                         writer.note_run(generation, header.in_file());
                         writer.note_stamp(generation, header.time);
-                        return Ok(highest);
+                        return Ok(heard);
                     }
                     Ok(None) => may_offer = false,
                     Err(Stop::Failed(Error::Full)) => {
@@ -341,7 +341,7 @@ impl File {
     }
 
     /// Sends one version of a record, in one round if the group allows that. `None` if it is declined, or is a claim that has
-    /// met a rival. Otherwise it returns the highest version that a member named.
+    /// met a rival. Otherwise it returns what the members said.
     async fn send_once(
         &self,
         roster: &Arc<GroupConns>,
@@ -349,7 +349,7 @@ impl File {
         fragments: &[bytes::Bytes],
         held_back: &Arc<Mutex<HeldBack>>,
         may_offer: bool,
-    ) -> std::result::Result<Option<Version>, Stop> {
+    ) -> std::result::Result<Option<Heard>, Stop> {
         let servers = self.servers();
         let may_offer =
             may_offer && takes_offers(roster.group.code) && servers.prime(roster, header.stripe.code).await?;
@@ -365,7 +365,7 @@ impl File {
             heard = sender.store().await?;
         }
         sender.leave_stragglers().await;
-        Ok((heard.floor <= header.version).then_some(heard.highest_ever))
+        Ok((heard.floor <= header.version).then_some(heard))
     }
 }
 
@@ -487,14 +487,15 @@ impl Claim {
         draft.held_back.lock().cut = self.file.announced_width().1;
         let number = || self.next_number();
         let store = || self.file.store_under(&self.header, &draft, RecordKind::Flush, Closer::Holder, number);
-        let highest = self.outwait_full_servers(store).await?;
-        if highest.claim() > self.header.version && !self.file.servers().options().trusts_clocks {
+        let Heard { highest_ever, pending, .. } = self.outwait_full_servers(store).await?;
+        let has_met_rival = highest_ever.claim() > self.header.version || pending.is_some();
+        if has_met_rival && !self.file.servers().options().trusts_clocks {
             let sessions = self.grant.sessions.lock().clone();
             let quorum = read_quorum(self.roster.group.code.core());
             let doubted = accepted.first_unconfirmed(&sessions, quorum).await;
             if let Some(doubted) = doubted.filter(|&doubted| doubted < range.end) {
-                let doubted = doubted.max(range.start)..range.end;
-                while let Err(error) = self.file.check_not_overtaken(&self.header, doubted.clone()).await {
+                let check = || self.file.check_not_overtaken(&self.header, range.clone(), doubted, pending);
+                while let Err(error) = check().await {
                     Closer::Holder.outwaits(&error).then_some(()).ok_or(error)?;
                 }
             }

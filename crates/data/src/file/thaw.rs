@@ -5,11 +5,16 @@
 //! undone, but `fsync` must say so.
 //!
 //! An answered renewal proves that the session stood at every earlier write, and so does the answer to its release. So the
-//! check is needed only if a flush meets a higher version, and then only for the bytes that were accepted after the last such renewal.
+//! check is needed only if a flush meets a higher version or a bar, and then only for the bytes that were accepted after the last such
+//! renewal.
+//!
+//! The rival need not have landed yet. For example, a truncate commits during the freeze, and its caller is killed. The machine
+//! thaws, writes and syncs, and only then does the cut arrive. So a change that is still pending counts as if it had landed.
 
 use std::ops::Range;
 use std::time::Duration;
 
+use protocol::store::PendingChange;
 use protocol::{Header, Ranges};
 use tokio::time::sleep;
 
@@ -61,11 +66,30 @@ impl AcceptTimes {
 }
 
 impl File {
-    /// Fails unless each of these flushed bytes is still the claim's, or is from a later write of this client.
-    pub(super) async fn check_not_overtaken(&self, claim: &Header, range: Range<u64>) -> Result<()> {
-        let piece = self.layout().pieces(range.clone()).next().expect("a flush has bytes");
+    /// Fails unless each byte of a flush from `doubted` on is still the claim's, or is from a later write of this client, and the
+    /// change that was `pending` at the flush cannot alter that.
+    pub(super) async fn check_not_overtaken(
+        &self,
+        claim: &Header,
+        flushed: Range<u64>,
+        doubted: u64,
+        pending: Option<PendingChange>,
+    ) -> Result<()> {
+        let range = doubted.max(flushed.start)..flushed.end;
+        let piece = self.layout().pieces(flushed).next().expect("a flush has bytes");
+        let origins = self.origins(&piece).await?;
+        let may_yet_land = pending.is_some_and(|change| match change {
+            PendingChange::Truncate => true,
+            // A member may only have missed the record.
+            PendingChange::Write(intent) => {
+                intent.writer != self.writer() && origins.iter().all(|&(_, landed)| landed < intent)
+            }
+        });
+        if may_yet_land {
+            return Err(Error::ClaimOvertaken(range.start));
+        }
         let mut others = Ranges::new(range.clone());
-        for (span, version) in self.origins(&piece).await? {
+        for (span, version) in origins {
             if version.claim() == claim.version || version.writer == self.writer() {
                 others.take(&span);
             }

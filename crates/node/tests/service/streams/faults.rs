@@ -232,39 +232,6 @@ fn a_client_that_ends_during_an_outage_gives_its_buffered_bytes_up_at_the_deadli
 }
 
 #[test]
-fn a_frozen_holder_that_accepts_a_write_beneath_a_rivals_fails_its_sync() {
-    for (rival_at, is_synced) in [(MIB / 2, false), (MIB / 4, true)] {
-        with_two_clients(async |site, _, other| {
-            // Its calls run on its own machine, whose timers stop with it.
-            let (machine, key) = (site.world.node("virtual"), site.key.clone());
-            let (host, (has_buffered, buffered)) = (machine.boot(), tokio::sync::oneshot::channel());
-            let holder = host.clone().spawn(async move {
-                let options = Options { trusts_clocks: false, ..write_behind() };
-                let client = Client::connect(&host, &["m0:1".into()], key, options).await.unwrap();
-                let file = open(&client).await;
-                buffer(&file, 0..MIB / 2).await;
-                sleep(seconds(1)).await;
-                has_buffered.send(()).unwrap();
-                sleep(seconds(1) / 1000).await;
-                assert_eq!(write(&file, 0, MIB / 2..MIB / 2 + CALL, CALL).await, 1);
-                file.sync().await
-            });
-            let rival = open(&other).await;
-            buffered.await.unwrap();
-            // Otherwise the rival's notice would be waiting for it at the thaw.
-            let daemons = site.nodes.keys().map(|name| site.world.node(name));
-            daemons.clone().for_each(|daemon| site.world.cut(&daemon, &machine));
-            machine.freeze(rival.write(rival_at, b"earlier")).await.unwrap();
-            sleep(seconds(1) / 10).await;
-            daemons.for_each(|daemon| site.world.mend(&daemon, &machine));
-            let outcome = holder.await;
-            assert!(matches!(outcome, Ok(()) | Err(Error::ClaimOvertaken(_))), "{outcome:?}");
-            assert_eq!(outcome.is_ok(), is_synced);
-        });
-    }
-}
-
-#[test]
 fn a_holder_whose_sessions_end_with_their_epoch_does_not_take_a_later_write_for_an_earlier_one() {
     scenario(async |site| {
         start(site, "2+2").await;

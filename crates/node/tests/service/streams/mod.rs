@@ -3,6 +3,7 @@
 
 mod faults;
 mod flow;
+mod freezes;
 mod random;
 mod reruns;
 mod rewrites;
