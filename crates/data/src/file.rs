@@ -4,6 +4,7 @@ pub(crate) mod claim;
 pub(crate) mod closed;
 pub(crate) mod end;
 pub(crate) mod filling;
+mod lost_end;
 mod publish;
 pub(crate) mod takeover;
 pub(crate) mod thaw;
@@ -71,6 +72,8 @@ pub struct Measure {
     pub allocated: Option<u64>,
     /// The last truncate that the servers knew of, if they were asked.
     pub generation: Generation,
+    /// Whether only a claim takes the size so far. It may then shrink with no truncate, so it is fit to report, but not to act on.
+    pub is_claimed: bool,
 }
 
 impl From<Outline> for Measure {
@@ -80,6 +83,7 @@ impl From<Outline> for Measure {
             written: outline.written,
             allocated: None,
             generation: outline.reach.generation,
+            is_claimed: false,
         }
     }
 }
@@ -465,6 +469,8 @@ impl File {
     /// The records stay in the generation that was measured. So a truncate that comes between the two steps is ordered
     /// after the append, and cuts it off. If they moved on, they would lie beyond the new end, after a hole.
     ///
+    /// If only a silent holder's claim takes the file so far, it waits: see [`lost_end`].
+    ///
     /// `None` if nothing was written, because the end is not where [`Sequel::IfAtEnd`] has it, or because another's bytes are
     /// where [`Sequel::Surely`] would put these.
     pub async fn write_at_end(&self, bytes: &[u8], sequel: Sequel, began: Instant) -> Result<Option<Reach>> {
@@ -484,6 +490,9 @@ impl File {
                 }
                 Sequel::IfAtEnd(_) | Sequel::Surely(_) | Sequel::IfVacant { .. } => return Ok(None),
             };
+            if start == now && self.known_reach() < now && !Box::pin(self.give_up_on_holders(now)).await? {
+                continue;
+            }
             let sent_records = usize::from(matches!(sequel, Sequel::Surely(_))).into();
             let pinned = Arc::new(Pinned { sent_records, ..Pinned::to(generation, began) });
             match self.write_pinned(end, bytes, Some(&pinned), None).await {
@@ -827,7 +836,7 @@ impl File {
 
     /// The size, as the storage servers have it now.
     pub async fn measure(&self) -> Result<Measure> {
-        self.survey().await.map(Measure::from)
+        Ok(self.measure_of(self.survey().await?))
     }
 
     /// The same, with its generation.
@@ -839,7 +848,12 @@ impl File {
     /// the metadata service where the groups are.
     pub async fn measure_by_proxy(&self) -> Result<Measure> {
         let (outline, allocated) = self.survey_by(Route::ByProxy).await?;
-        Ok(Measure { allocated, ..outline.into() })
+        Ok(Measure { allocated, ..self.measure_of(outline) })
+    }
+
+    /// Takes what a survey has just returned.
+    fn measure_of(&self, outline: Outline) -> Measure {
+        Measure { is_claimed: self.known_reach() < outline.reach, ..outline.into() }
     }
 
     /// The reach, under a watch that every later survey is made under too. An unwatched one could find a record absent

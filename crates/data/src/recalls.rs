@@ -27,9 +27,12 @@ const RECALL_TIMEOUT: Duration = Duration::from_millis(500);
 impl Servers {
     /// Has a claim's holder told to flush and release it, and does not wait for that. Returns whether the claim is lost.
     pub(crate) async fn recall(&self, group: GroupId, claim: &Header) -> bool {
-        let Some(has_holder) = self.find_holder(group, claim).await else { return false };
-        let silence = self.silent_holders().note(claim, has_holder);
-        silence.is_some_and(|silence| silence >= self.fit_to_deadline(HOLDER_SILENCE_MAX))
+        self.silence_after_recall(group, claim).await >= Some(self.fit_to_deadline(HOLDER_SILENCE_MAX))
+    }
+
+    /// The same, but returns for how long the holder has had no session. `None` if it may have one.
+    pub(crate) async fn silence_after_recall(&self, group: GroupId, claim: &Header) -> Option<Duration> {
+        self.silent_holders().note(claim, self.find_holder(group, claim).await?)
     }
 
     /// Sends the recall. Returns whether any member has a session with the holder. `None` if too few answer.

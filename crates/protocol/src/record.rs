@@ -170,6 +170,8 @@ impl Truncation {
 ///
 /// That write may have returned, so the size had to cover it, and a size never shrinks without a truncate. If the write
 /// is then ruled out, these bytes are no hole: reading them fails until they are written or cut off.
+///
+/// The same goes for the bytes of a lost [claim](crate::claim), once an append has gone after them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Unwritten {
     /// That of the write. Only the cuts of later generations cover these bytes.

@@ -1,6 +1,7 @@
 //! Sequential writes that return from memory, under claims. `faults` has what happens when a holder or a server fails, and
 //! `flow` where the bytes go when servers differ in speed.
 
+mod appends;
 mod faults;
 mod flow;
 mod freezes;
