@@ -853,7 +853,9 @@ impl File {
 
     /// Takes what a survey has just returned.
     fn measure_of(&self, outline: Outline) -> Measure {
-        Measure { is_claimed: self.known_reach() < outline.reach, ..outline.into() }
+        // A survey asks only about the claims past the end, and this client's may lie before it.
+        let written = outline.written.max(self.versions().last_buffered_in(outline.reach.generation));
+        Measure { written, is_claimed: self.known_reach() < outline.reach, ..outline.into() }
     }
 
     /// The reach, under a watch that every later survey is made under too. An unwatched one could find a record absent

@@ -8,7 +8,7 @@ use futures::StreamExt;
 use futures::future::{join_all, ready};
 use futures::stream::FuturesUnordered;
 use protocol::quorum::read_quorum;
-use protocol::size::{Outline, Reach};
+use protocol::size::{Outline, Reach, Written};
 use protocol::store::{AskHolder, Recall};
 use protocol::watch::SERVER_TERM;
 use protocol::{GroupId, Header, Sabotage, sabotaged};
@@ -55,13 +55,13 @@ impl Servers {
         (denials >= read_quorum(code.core())).then_some(false)
     }
 
-    /// Where the writes that a claim's holder has accepted under it end. `None` if no holder answers.
-    async fn ask_holder(&self, group: GroupId, claim: &Header) -> Option<u64> {
+    /// The writes that a claim's holder has accepted under it. `None` if no holder answers.
+    async fn ask_holder(&self, group: GroupId, claim: &Header) -> Option<Written> {
         let roster = self.roster(group).ok()?;
         let question = AskHolder { file: claim.file, range: claim.in_file(), claim: claim.version };
         let ask = |seat| roster.peer(seat).call(question.clone(), Bytes::new());
         let replies = FuturesUnordered::from_iter(roster.group.code.core().seats().map(ask));
-        let mut answers = replies.filter_map(|reply| ready(reply.ok().and_then(|(end, _)| end)));
+        let mut answers = replies.filter_map(|reply| ready(reply.ok().and_then(|(accepted, _)| accepted)));
         let deadline = Instant::now() + self.fit_to_deadline(SERVER_TERM);
         let answer = timeout_at(deadline, answers.next()).await.ok()?;
         self.host().detach(async move { _ = timeout_at(deadline, answers.count()).await });
@@ -72,25 +72,30 @@ impl Servers {
     /// claims have no write that had returned when the caller asked.
     ///
     /// Returns the last outline, and how far the size reaches beyond it: to the end of a lost claim, or of the writes that a
-    /// holder has answered for. That part may yet be released, so it must not be remembered.
+    /// holder has answered for. That part may yet be released, so it must not be remembered. The outline has the stamps of
+    /// those writes too.
     pub(crate) async fn survey_past_claims<F: Future<Output = Result<Outline>>>(
         &self,
         (met, live): (&ClaimsMet, LiveClaims),
         survey: impl Fn() -> F,
     ) -> Result<(Outline, Option<Reach>)> {
-        let (mut attempts, mut awaited, mut answered) = (Attempts::default(), None, None);
+        let (mut attempts, mut awaited, mut answered) = (Attempts::default(), None, None::<Written>);
         loop {
-            let outline = survey().await?;
+            let mut outline = survey().await?;
             let mut open = met.take_beyond(outline.reach);
             let may_ask = live == LiveClaims::AreAskedAbout && awaited.is_none();
             let awaited =
                 awaited.get_or_insert_with(|| BTreeSet::from_iter(open.iter().map(|it| it.1.version)));
             if may_ask {
-                let ends =
+                let answers =
                     join_all(open.iter().map(|(group, claim, _)| self.ask_holder(*group, claim))).await;
-                for (claim, end) in open.iter().zip(ends).filter_map(|(it, end)| Some((it.1.version, end?))) {
+                for (claim, accepted) in
+                    open.iter().zip(answers).filter_map(|(it, answer)| Some((it.1.version, answer?)))
+                {
                     awaited.remove(&claim);
-                    answered = answered.max((end > 0).then_some(Reach { generation: claim.generation, end }));
+                    if accepted.reach.end > 0 {
+                        answered = Some(answered.unwrap_or_default().merge(accepted));
+                    }
                 }
             }
             open.retain(|(_, claim, _)| {
@@ -98,7 +103,11 @@ impl Servers {
             });
             let are_lost = join_all(open.iter().map(|(group, claim, _)| self.recall(*group, claim))).await;
             if are_lost.into_iter().all(|is_lost| is_lost) {
-                let beyond = open.into_iter().map(|(.., end)| end).max().max(answered);
+                let beyond = open.into_iter().map(|(.., end)| end).max().max(answered.map(|it| it.reach));
+                if let Some(answered) = answered.filter(|it| it.reach.generation == outline.reach.generation)
+                {
+                    outline.written = outline.written.max(answered.stamp);
+                }
                 return Ok((outline, beyond.filter(|&beyond| beyond > outline.reach)));
             }
             attempts.pause(self).await;

@@ -15,7 +15,7 @@ use bytes::Bytes;
 use futures::future::{BoxFuture, Either, join_all};
 use host::Host;
 use parking_lot::Mutex;
-use protocol::size::Reach;
+use protocol::size::{Reach, Written};
 use protocol::store::{
     Lookup, Measure, RecordColumns, Refusal, Release, Reserve, Vacancy, WatchedLookup, WatchedMeasure,
 };
@@ -40,8 +40,8 @@ pub trait Cache: Send + Sync {
     /// Drops a range, with whatever the reads that are under way will give of it. It must go on if the result is dropped.
     fn evict(self: Arc<Self>, range: Range<u64>, cause: Cause) -> BoxFuture<'static, ()>;
 
-    /// If it holds this claim, where the writes that it has accepted under it end: see [`protocol::store::AskHolder`].
-    fn accepted_until(&self, _claim: Version) -> Option<u64> {
+    /// If it holds this claim, the writes that it has accepted under it: see [`protocol::store::AskHolder`].
+    fn accepted_under(&self, _claim: Version) -> Option<Written> {
         None
     }
 }
@@ -68,7 +68,7 @@ struct Session {
     has_begun: watch::Receiver<bool>,
     watches: BTreeMap<WatchId, Asker>,
     ended: Vec<WatchId>,
-    answers: Vec<(Version, u64)>,
+    answers: Vec<(Version, Written)>,
     term: SessionTerm,
 }
 
@@ -163,8 +163,8 @@ impl Cache for Counted {
         self.cache.clone().evict(range, cause)
     }
 
-    fn accepted_until(&self, claim: Version) -> Option<u64> {
-        self.cache.accepted_until(claim)
+    fn accepted_under(&self, claim: Version) -> Option<Written> {
+        self.cache.accepted_under(claim)
     }
 }
 
@@ -302,7 +302,7 @@ impl Watcher {
             for Notice { watch, range, cause } in notices {
                 match (session.watches.get(&watch), cause) {
                     (Some(asker), Cause::Asked(claim)) => {
-                        session.answers.extend(asker.cache.accepted_until(claim).map(|end| (claim, end)))
+                        session.answers.extend(asker.cache.accepted_under(claim).map(|it| (claim, it)))
                     }
                     (Some(asker), _) => due.push((asker.cache.clone(), range, cause)),
                     // Its last lookup may have come after its end.

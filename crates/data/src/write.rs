@@ -69,6 +69,8 @@ pub(crate) struct Writer {
     last: Mutex<Version>,
     /// The highest stamp that it knows the file to have, and in which generation. Its own are higher.
     after: Mutex<(Generation, Timestamp)>,
+    /// That of its last write under a claim.
+    buffered: Mutex<(Generation, Timestamp)>,
     /// The file reaches at least this far, by the sizes that were seen and the records that were written.
     reach: Mutex<Reach>,
     pub(crate) runs: Mutex<crate::footprint::WrittenRuns>,
@@ -245,6 +247,7 @@ impl Writer {
             after: Mutex::new((generation, after)),
             reach: Mutex::default(),
             runs: Mutex::default(),
+            buffered: Mutex::default(),
             abandoned: AtomicU64::new(0),
             overwritten: AtomicU64::new(0),
             offer_backoff: Mutex::default(),
@@ -295,6 +298,21 @@ impl Writer {
     /// The stamp of a write that is made now.
     pub(crate) fn next_stamp(&self, servers: &Servers, generation: Generation) -> Timestamp {
         self.stamp_in(generation).next_stamp(servers.now())
+    }
+
+    /// The same for one that returns from memory, and so counts at once.
+    pub(crate) fn stamp_buffered(&self, servers: &Servers, generation: Generation) -> Timestamp {
+        let stamp = self.next_stamp(servers, generation);
+        self.note_stamp(generation, stamp);
+        let mut last = self.buffered.lock();
+        *last = (generation, stamp).max(*last);
+        stamp
+    }
+
+    /// The stamp of its last write under a claim, unless a truncate has ended that.
+    pub(crate) fn last_buffered_in(&self, generation: Generation) -> Timestamp {
+        let (made_in, stamp) = *self.buffered.lock();
+        if made_in == generation { stamp } else { Timestamp::default() }
     }
 
     /// Learns from a first round what the time is, and what stamp the file has. Tells whether the record's own is wrong.

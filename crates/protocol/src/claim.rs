@@ -7,7 +7,7 @@
 //! | Who meets open bytes | What happens |
 //! |---|---|
 //! | A read | It sends a [`crate::store::Recall`] and looks again. If the holder is gone, the claim is *lost*, and the read fails. |
-//! | A `stat`, if they lie past the end | It [asks the holder](crate::store::AskHolder) how far it has written. If the claim is lost, the size covers all of it. |
+//! | A `stat`, if they lie past the end | It [asks the holder](crate::store::AskHolder) how far it has written, and when. If the claim is lost, the size covers all of it. |
 //! | An append, if they lie past the end | It recalls them, and waits for a silent holder as long as a lease lasts. It then marks them as [unwritten](crate::Unwritten), and goes after them. |
 //! | A write | It is staged, and goes above the claim. Its first round waits until the holder accepts no more writes there. |
 //! | A truncate or a fence | It waits in the same way. |

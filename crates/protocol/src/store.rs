@@ -20,7 +20,7 @@ use crate::room::{AskRoom, Room};
 use crate::screening::{Screen, Screened};
 use crate::serving::{PeerList, ProveLease, Vouch};
 pub use crate::size::Extent;
-use crate::size::{Outline, Reach};
+use crate::size::{Outline, Reach, Written};
 use crate::users::Limit;
 use crate::watch::{HolderId, Notice, Renew, TellWatchers, Wanted};
 use crate::{
@@ -75,7 +75,7 @@ crate::calls! {
         Quiesce => bool,
         Reserve => Vacancy,
         Recall => bool,
-        AskHolder => Option<u64>,
+        AskHolder => Option<Written>,
         ListRecords => Vec<Option<Found>>,
     }
 }
@@ -424,8 +424,8 @@ pub struct Recall {
     pub is_probe: bool,
 }
 
-/// Has a member ask a claim's holder where the writes that it has accepted under the claim end. That is zero if there are none.
-/// The holder's stream goes on. The reply is `None` if no holder answers within a session's term.
+/// Has a member ask a claim's holder where the writes that it has accepted under the claim end, and for the last one's stamp. Both are
+/// zero if there are none. The holder's stream goes on. The reply is `None` if no holder answers within a session's term.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct AskHolder {
     /// The claim's file.

@@ -23,7 +23,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::size::Reach;
+use crate::size::{Reach, Written};
 use crate::{At, FileId, Version, WriterId};
 
 /// How long a member keeps a session after its last renewal or lookup. The excess over [`READER_TERM`] allows for clocks
@@ -168,8 +168,8 @@ pub struct Renew {
     pub has_dropped: bool,
     /// Watches that are no longer needed.
     pub ended: Vec<WatchId>,
-    /// For each [`Cause::Asked`] among the last notices that named one of its claims, where its writes there end.
-    pub answers: Vec<(Version, u64)>,
+    /// For each [`Cause::Asked`] among the last notices that named one of its claims, what it has accepted under that.
+    pub answers: Vec<(Version, Written)>,
 }
 
 /// Tells a watcher of bytes that may have changed.

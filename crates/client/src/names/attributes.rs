@@ -193,8 +193,9 @@ impl Client {
         contents.takes_claims && !contents.is_at_rest && !is_own
     }
 
-    /// A flush is stamped when it is sent, and would replace a time that was set after its writes had returned. So the time is set
-    /// again once the claims are closed. Closing them first would cost every `cp -p` a survey.
+    /// A measure lacks the stamps of the writes that other nodes have buffered before the file's end. Only clocks would then keep
+    /// those beneath a time that was set later. So the time is set again once the claims are closed. Closing them first would cost
+    /// every `cp -p` a survey.
     async fn set_mtime_after_streams(
         &self,
         id: FileId,

@@ -18,7 +18,7 @@ use link::MetaError;
 use parking_lot::Mutex;
 use protocol::claim::StreamId;
 use protocol::quorum::{Tally, is_quorum, read_quorum, takes_offers};
-use protocol::size::Reach;
+use protocol::size::{Reach, Written};
 use protocol::store::{Reserve, Vacancy};
 use protocol::watch::{Kind, READER_TERM};
 use protocol::{
@@ -105,6 +105,8 @@ struct Grant {
     version: OnceLock<Version>,
     /// Where the writes that have been accepted under it end. Zero if there are none.
     accepted_until: AtomicU64,
+    /// The last one's stamp.
+    accepted_at: AtomicU64,
     /// The sessions with the members that found the range vacant.
     sessions: Mutex<Vec<SessionTerm>>,
     news: Arc<Notify>,
@@ -120,8 +122,11 @@ impl Cache for Grant {
         ready(()).boxed()
     }
 
-    fn accepted_until(&self, claim: Version) -> Option<u64> {
-        (self.version.get() == Some(&claim)).then(|| self.accepted_until.load(SeqCst))
+    fn accepted_under(&self, claim: Version) -> Option<Written> {
+        (self.version.get() == Some(&claim)).then(|| Written {
+            reach: Reach { generation: claim.generation, end: self.accepted_until.load(SeqCst) },
+            stamp: Timestamp(self.accepted_at.load(SeqCst)),
+        })
     }
 }
 
@@ -175,8 +180,16 @@ impl File {
         let stripe = Stripe { code, chunk: piece.chunk, range: start..start, salt: 0 };
         let terms = ClaimTerms { end: piece.range.end, token: self.token(), forecast };
         let wanted = self.claim_header(stream, roster.group.epoch, stripe.clone(), terms, Version::default());
-        let (is_complete, taken_until, version, accepted_until, sessions) = Default::default();
-        let grant = Arc::new(Grant { is_complete, taken_until, version, accepted_until, sessions, news });
+        let (is_complete, taken_until, version, accepted_until, accepted_at, sessions) = Default::default();
+        let grant = Arc::new(Grant {
+            is_complete,
+            taken_until,
+            version,
+            accepted_until,
+            accepted_at,
+            sessions,
+            news,
+        });
         let watch = Arc::new(servers.watcher().watch(self.id(), Kind::Claim, grant.clone()));
 
         let mut round = Round::<Reserve>::new(servers, roster, RETRY);
@@ -271,9 +284,8 @@ impl File {
             needs_wide: false.into(),
             turn: WriteOrder::default().next(0..0),
         };
-        self.store_under(claim, &draft, RecordKind::Release { end: range.end }, closer, number)
-            .await
-            .map(drop)
+        let kind = RecordKind::Release { end: range.end };
+        self.store_under(claim, &draft, (kind, Timestamp::default()), closer, number).await.map(drop)
     }
 
     /// Stores a flush or a release, and returns what the members knew of its bytes. Each attempt needs a
@@ -282,19 +294,18 @@ impl File {
         &self,
         claim: &Header,
         draft: &Draft,
-        kind: RecordKind,
+        (kind, time): (RecordKind, Timestamp),
         closer: Closer,
         number: impl Fn() -> u32 + Sync,
     ) -> Result<Heard> {
         let (servers, writer, generation) = (self.servers(), self.versions(), claim.version.generation);
         let attempt = async |roster: &Arc<GroupConns>, may_offer: bool| {
             self.shared.layout_check.admit(self.id(), self.layout(), roster.group.epoch).await?;
-            let mut time = Timestamp::default();
             // A release is true whoever says it, so no fence stops one.
             if kind == RecordKind::Flush {
                 let named = draft.held_back.lock().token;
                 let token = self.admit_token(named).await?;
-                (draft.held_back.lock().token, time) = (Some(token), writer.next_stamp(servers, generation));
+                draft.held_back.lock().token = Some(token);
             }
             let (version, epoch) = (claim.version.in_band(number()), roster.group.epoch);
             let is_raised = kind == RecordKind::Flush && sabotaged(Sabotage::FlushOverLaterWrites);
@@ -315,7 +326,6 @@ impl File {
                     Ok(Some((header, heard))) => {
                         writer.note_reach(Reach::from(&header));
                         writer.note_run(generation, header.in_file());
-                        writer.note_stamp(generation, header.time);
                         return Ok(heard);
                     }
                     Ok(None) => may_offer = false,
@@ -463,10 +473,14 @@ impl Claim {
         }
     }
 
-    /// Call it before a write returns, with the file offset at which its bytes under this claim end.
-    pub fn note_accepted(&self, end: u64) {
+    /// Call it before a write returns, for its bytes in one flush. It stamps them, so that no `stat` waits for the flush to show a
+    /// new mtime, and the flush shows no other.
+    pub fn note_accepted(&self, bytes: Range<u64>, uptime: Duration, flush: &mut AcceptTimes) {
+        let stamp = self.file.versions().stamp_buffered(self.file.servers(), self.header.version.generation);
+        flush.note(bytes.start, uptime, stamp);
+        self.grant.accepted_at.fetch_max(stamp.0, SeqCst);
         if !sabotaged(Sabotage::HideAcceptedWrites) {
-            self.grant.accepted_until.fetch_max(end, SeqCst);
+            self.grant.accepted_until.fetch_max(bytes.end, SeqCst);
         }
     }
 
@@ -485,8 +499,8 @@ impl Claim {
         );
         let draft = self.file.finish_filling(bytes);
         draft.held_back.lock().cut = self.file.announced_width().1;
-        let number = || self.next_number();
-        let store = || self.file.store_under(&self.header, &draft, RecordKind::Flush, Closer::Holder, number);
+        let (number, flush) = (|| self.next_number(), || (RecordKind::Flush, accepted.last_stamp));
+        let store = || self.file.store_under(&self.header, &draft, flush(), Closer::Holder, number);
         let Heard { highest_ever, pending, .. } = self.outwait_full_servers(store).await?;
         let has_met_rival = highest_ever.claim() > self.header.version || pending.is_some();
         if has_met_rival && !self.file.servers().options().trusts_clocks {

@@ -15,7 +15,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use protocol::store::PendingChange;
-use protocol::{Header, Ranges};
+use protocol::{Header, Ranges, Timestamp};
 use tokio::time::sleep;
 
 use super::File;
@@ -25,22 +25,28 @@ use crate::{Error, Result};
 /// Writes that are this close in time are remembered together. It is also how often a flush looks for a renewal.
 const RESOLUTION: Duration = CONFIRMATION_GAP;
 
-/// When the bytes of one flush were accepted, in batches: each has its lowest file offset, and the uptime at its first write.
+/// When the bytes of one flush were accepted.
 #[derive(Clone, Default)]
-pub struct AcceptTimes(Vec<(u64, Duration)>);
+pub struct AcceptTimes {
+    /// Each has its lowest file offset, and the uptime at its first write.
+    batches: Vec<(u64, Duration)>,
+    /// The flush carries this.
+    pub(super) last_stamp: Timestamp,
+}
 
 impl AcceptTimes {
     /// Takes note of a write that begins at `offset`.
-    pub fn note(&mut self, offset: u64, uptime: Duration) {
-        match self.0.last_mut().filter(|(_, began)| uptime < *began + RESOLUTION) {
+    pub(super) fn note(&mut self, offset: u64, uptime: Duration, stamp: Timestamp) {
+        self.last_stamp = stamp;
+        match self.batches.last_mut().filter(|(_, began)| uptime < *began + RESOLUTION) {
             Some((lowest, _)) => *lowest = offset.min(*lowest),
-            None => self.0.push((offset, uptime)),
+            None => self.batches.push((offset, uptime)),
         }
     }
 
     /// Asks for a renewal that confirms every write, and does not wait for it.
     pub(super) fn ask_to_confirm(&self, sessions: &[SessionTerm]) {
-        if let Some(&(_, began)) = self.0.last() {
+        if let Some(&(_, began)) = self.batches.last() {
             sessions.iter().for_each(|term| term.prolong_unless_since(began + RESOLUTION));
         }
     }
@@ -55,9 +61,9 @@ impl AcceptTimes {
                     .filter(|it| it.at >= began + RESOLUTION || or_may_yet && !it.is_released)
                     .count()
             };
-            let first = self.0.iter().position(|&(_, began)| count(began, false) < quorum)?;
-            if count(self.0[first].1, true) < quorum {
-                return self.0[first..].iter().map(|&(offset, _)| offset).min();
+            let first = self.batches.iter().position(|&(_, began)| count(began, false) < quorum)?;
+            if count(self.batches[first].1, true) < quorum {
+                return self.batches[first..].iter().map(|&(offset, _)| offset).min();
             }
             self.ask_to_confirm(sessions);
             sleep(RESOLUTION).await;

@@ -12,7 +12,7 @@ use futures::future::{join_all, ready};
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use protocol::quorum::MemberState;
-use protocol::size::Reach;
+use protocol::size::{Reach, Written};
 use protocol::store::{self, Answer, Lookup, Refusal};
 use protocol::watch::{CLAIM_SESSION_LINGER, HolderId, SERVER_TERM, TellWatchers, WrittenBack};
 use protocol::watch::{Cause, Kind, Notice, OwnWrites, READER_TERM, Renew, Wanted, WatchId};
@@ -124,7 +124,7 @@ impl Drop for HeldRenewal<'_> {
 }
 
 /// See [`store::AskHolder`].
-type AwaitedAnswer = (Version, oneshot::Sender<u64>);
+type AwaitedAnswer = (Version, oneshot::Sender<Written>);
 
 /// The notices of one change. Each resolves when it no longer holds the change up.
 #[derive(Default)]
@@ -294,7 +294,7 @@ impl Watches {
     }
 
     /// Other claims may lie in what this one has released, so several holders may be asked. Only its own answers.
-    fn ask_holders(&mut self, call: store::AskHolder) -> FuturesUnordered<oneshot::Receiver<u64>> {
+    fn ask_holders(&mut self, call: store::AskHolder) -> FuturesUnordered<oneshot::Receiver<Written>> {
         let answers = FuturesUnordered::new();
         self.tell_holders(call.file, call.range, Some(Cause::Asked(call.claim)), |session| {
             let (sender, receiver) = oneshot::channel();
@@ -387,8 +387,8 @@ impl Watches {
         session.ends = ends;
         if has_dropped {
             for (claim, asker) in session.sent_questions.drain(..) {
-                if let Some(&(_, end)) = answers.iter().find(|(answered, _)| *answered == claim) {
-                    let _has_given_up = asker.send(end);
+                if let Some(&(_, accepted)) = answers.iter().find(|(answered, _)| *answered == claim) {
+                    let _has_given_up = asker.send(accepted);
                 }
             }
             session.sent.clear();
@@ -450,7 +450,7 @@ impl Server {
         self.watches.lock().take_notices(session)
     }
 
-    pub(crate) async fn ask_holder(&self, call: store::AskHolder) -> Option<u64> {
+    pub(crate) async fn ask_holder(&self, call: store::AskHolder) -> Option<Written> {
         let mut answers = self.watches.lock().ask_holders(call).filter_map(|answer| ready(answer.ok()));
         timeout(SERVER_TERM, answers.next()).await.ok()?
     }

@@ -129,8 +129,7 @@ impl Kept {
             block.bytes[place.start..][..over.len()].copy_from_slice(over);
             block.bytes.extend_from_slice(beyond);
             block.gaps.take(&part);
-            block.accepted.note(part.start, uptime);
-            block.claim.note_accepted(part.end);
+            block.claim.note_accepted(part, uptime, &mut block.accepted);
         }
     }
 

@@ -308,10 +308,10 @@ impl Stream {
                 state.filling.take().or_else(|| records.pop_front()).expect("the records have room");
             let part = bytes.split_off(..bytes.len().min((record.room.end - state.frontier) as usize));
             let part = part.expect("it is no longer than the rest");
-            record.accepted.note(state.frontier, uptime);
+            let accepted = state.frontier..state.frontier + part.len() as u64;
             record.bytes.push(part);
-            state.frontier += part.len() as u64;
-            record.claim.note_accepted(state.frontier);
+            state.frontier = accepted.end;
+            record.claim.note_accepted(accepted, uptime, &mut record.accepted);
             if state.frontier < record.room.end {
                 state.filling = Some(record);
             } else {

@@ -92,7 +92,7 @@ fn an_append_under_a_permit_is_not_buffered_at_the_end_of_a_lost_claim() {
         buffer(&file, 0..MIB / 2).await;
         site.world.node("holder").pause();
         sleep(2 * LEASE_TIME).await;
-        let options = Options { write_buffer: Some(64 << 20), ..write_behind() };
+        let options = Options { buffered: true, ..write_behind() };
         let log = open(&site.client_with("buffering", options).await).await;
         assert_eq!(log.buffering(), client::Buffering::Exclusive);
         let placed = log.append(LINE).await.unwrap();

@@ -10,11 +10,12 @@ mod reruns;
 mod rewrites;
 mod room;
 mod shorts;
+mod times;
 
 use std::ops::Range;
 use std::time::Duration;
 
-use client::namespace::{Access, Changes, OpenOptions, ROOT, RenameMode, SetTime, Striping};
+use client::namespace::{Access, OpenOptions, ROOT, RenameMode, Striping};
 use client::{Client, Handle, Options, Sought};
 use futures::FutureExt;
 use futures::future::join_all;
@@ -305,19 +306,6 @@ fn a_truncate_cuts_off_earlier_buffered_bytes_and_no_later_ones() {
         write(&file, 0, MIB / 2..MIB, CALL).await;
         let expected = [pattern(0, 0..MIB / 4), vec![0; MIB as usize / 4], pattern(0, MIB / 2..MIB)].concat();
         assert_same(&read_all(&open(&other).await).await, &expected);
-    });
-}
-
-#[test]
-fn a_time_that_another_node_sets_is_not_replaced_by_earlier_buffered_writes() {
-    with_two_clients(async |_, holder, other| {
-        let (file, time) = (open(&holder).await, protocol::Timestamp(1_000_000_000).into());
-        other.truncate(file.id(), 8 * MIB).await.unwrap();
-        buffer(&file, 0..MIB / 2).await;
-        let changes = Changes { mtime: Some(SetTime::At(time)), ..Changes::default() };
-        other.set_attributes(file.id(), changes).await.unwrap();
-        file.sync().await.unwrap();
-        assert_eq!(other.stat(file.id()).await.unwrap().mtime, time);
     });
 }
 
