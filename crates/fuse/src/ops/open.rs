@@ -212,6 +212,8 @@ impl Volume {
         announce_close(handle).await;
         let drained = tokio::select! {
             biased;
+            // The mount has only borrowed a descriptor, perhaps for a `sendfile` that must not wait for a stalled stream.
+            () = std::future::ready(()), if handle.has_streams() && caller.is_ours() => Ok(()),
             drained = async { handle.drain_for_close().await.and(handle.end_lost_streams().await) } => drained.map_err(Failure::from),
             () = until_exit_is_stuck(caller, handle) => Err(Errno::EIO.into()),
         };

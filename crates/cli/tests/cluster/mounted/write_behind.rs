@@ -5,10 +5,10 @@ use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::sync::mpsc;
 use std::thread::Scope;
 
-use harness::{Cluster, Node};
+use harness::{Cluster, Node, Plan, wait_until};
 
-use super::syscalls::this_thread;
-use super::{errno, launch, noise, on_both, open};
+use super::syscalls::{read_by_sendfile, this_thread};
+use super::{errno, launch, noise, on_both, open, plan};
 
 const CALL: usize = 8192;
 
@@ -108,7 +108,7 @@ fn start_asleep_in<'scope>(
     go.send(()).unwrap();
     // A call that has ended after all takes its thread with it.
     let is_asleep = || fs::read_to_string(&shown).ok().is_none_or(|it| it.starts_with(&format!("{number} ")));
-    harness::wait_until("a call to begin", || Ok(is_asleep())).unwrap();
+    wait_until("a call to begin", || Ok(is_asleep())).unwrap();
 }
 
 #[test]
@@ -137,4 +137,44 @@ fn as_root_a_rank_whose_write_waits_behind_another_ranks_fsync_keeps_its_stream(
     };
     // On a busy machine, the stream can be idle for too long before its next write begins.
     assert!((0..8).map(records_of_try).any(|records| records < 2 * WARM_UP));
+}
+
+/// The mount can give its claims up only once the metadata service has told it of the fence.
+#[test]
+fn as_root_a_mount_that_wakes_fenced_sends_and_seeks_a_sound_file_before_it_has_given_up_its_claims() {
+    let cluster = crate::fixture::launch(Plan { code: Some("2+3".into()), ..plan(&["--ignore-syncfs"]) });
+    let all_vote = || Ok(cluster.status()?["voters"].as_array().is_some_and(|voters| voters.len() == 6));
+    wait_until("every node to vote", all_vote).unwrap();
+    let ([path, elsewhere], bytes) = (on_both(&cluster, "checkpoint"), noise(1 << 20));
+    let (fenced, reader) = (open(&path), File::open(&path).unwrap());
+    write_in_calls(&fenced, 0, &noise(bytes.len()));
+    cluster.pause(Node::Mount(0)).unwrap();
+    fs::write(elsewhere, &bytes).unwrap();
+    cluster.kill_all([Node::Meta(0), Node::Store(0), Node::Store(1)]).unwrap();
+    cluster.resume(Node::Mount(0));
+
+    let sent = read_by_sendfile(&reader);
+    let found = std::thread::scope(|scope| {
+        let seek = scope.spawn(|| rustix::fs::seek(&reader, rustix::fs::SeekFrom::Data(5)));
+        let has_returned = wait_until("the seek to return", || Ok(seek.is_finished()));
+        cluster.up().unwrap();
+        has_returned.map(|()| seek.join().unwrap())
+    });
+    assert!(sent.is_ok_and(|sent| !sent.is_empty() && bytes.starts_with(&sent)));
+    assert_eq!(found.unwrap(), Ok(5));
+}
+
+#[test]
+fn a_buffered_write_moves_the_mtime_on_both_mounts_and_the_close_does_not() {
+    let (cluster, bytes) = (launch_behind(), noise(32 * CALL));
+    let paths = on_both(&cluster, "log");
+    let (file, mtimes) =
+        (open(&paths[0]), || paths.each_ref().map(|it| it.metadata().unwrap().modified().unwrap()));
+    write_in_calls(&file, 0, &bytes);
+    let [before, _] = mtimes();
+    write_in_calls(&file, bytes.len(), &bytes[..CALL]);
+    let after = mtimes();
+    assert!(after[0] > before && after[1] == after[0], "{before:?}, then {after:?}");
+    drop(file);
+    assert_eq!(mtimes(), after);
 }

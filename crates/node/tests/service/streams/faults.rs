@@ -274,3 +274,18 @@ fn a_rerun_of_many_short_runs_still_releases_the_claim_past_the_end() {
         assert_eq!(read_all(&rerun).await.len() as u64, MIB + MIB / 2);
     });
 }
+
+#[test]
+fn a_holder_that_wakes_fenced_seeks_before_it_has_heard_of_the_fence() {
+    with_two_clients(async |site, holder, other| {
+        let (file, machine) = (open(&holder).await, site.world.node("holder"));
+        let reader = holder.open_for(file.id(), Access::READ).await.unwrap();
+        buffer(&file, 0..MIB / 2).await;
+        machine.pause();
+        other.open_truncated(file.id()).await.unwrap().write(MIB, b"data").await.unwrap();
+        site.world.cut(&machine, &site.world.node("m0"));
+        machine.resume();
+        assert_eq!(reader.seek(Sought::Data, 0).await.unwrap(), (MIB + 4, MIB));
+        assert!(file.has_streams());
+    });
+}
