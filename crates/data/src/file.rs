@@ -72,8 +72,6 @@ pub struct Measure {
     pub allocated: Option<u64>,
     /// The last truncate that the servers knew of, if they were asked.
     pub generation: Generation,
-    /// Whether only a claim takes the size so far. It may then shrink with no truncate, so it is fit to report, but not to act on.
-    pub is_claimed: bool,
 }
 
 impl From<Outline> for Measure {
@@ -83,7 +81,6 @@ impl From<Outline> for Measure {
             written: outline.written,
             allocated: None,
             generation: outline.reach.generation,
-            is_claimed: false,
         }
     }
 }
@@ -855,7 +852,7 @@ impl File {
     fn measure_of(&self, outline: Outline) -> Measure {
         // A survey asks only about the claims past the end, and this client's may lie before it.
         let written = outline.written.max(self.versions().last_buffered_in(outline.reach.generation));
-        Measure { written, is_claimed: self.known_reach() < outline.reach, ..outline.into() }
+        Measure { written, ..outline.into() }
     }
 
     /// The reach, under a watch that every later survey is made under too. An unwatched one could find a record absent

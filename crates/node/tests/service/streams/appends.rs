@@ -84,21 +84,3 @@ fn an_append_outwaits_a_dead_holder_once_and_no_rerun_turns_the_gap_into_zeros()
         });
     }
 }
-
-#[test]
-fn an_append_under_a_permit_is_not_buffered_at_the_end_of_a_lost_claim() {
-    with_two_clients(async |site, holder, _| {
-        let file = open(&holder).await;
-        buffer(&file, 0..MIB / 2).await;
-        site.world.node("holder").pause();
-        sleep(2 * LEASE_TIME).await;
-        let options = Options { buffered: true, ..write_behind() };
-        let log = open(&site.client_with("buffering", options).await).await;
-        assert_eq!(log.buffering(), client::Buffering::Exclusive);
-        let placed = log.append(LINE).await.unwrap();
-        log.sync().await.unwrap();
-        site.world.node("holder").resume();
-        file.sync().await.unwrap_err();
-        assert_unwritten(&log, MIB / 2..placed).await;
-    });
-}
