@@ -270,9 +270,20 @@ class File:
                 return
         yield "W4", f"nothing has made the size {least}", call
 
+    def gaps(self, call: Entry) -> Iterator[Span]:
+        """The claimed bytes that an append has gone after. They outlast the claim, until a truncate cuts them off."""
+        for append in (it for it in self.writes if it.call["op"] == "append" and it.ok and it.t0 < call["t1"]):
+            earlier = [it for it in self.changes.within(append.start - 1, append.start + 1) if it.t1 < append.t0 and it.ok]
+            if not any(append.start == (it.start if it.is_truncate else it.end) for it in earlier):
+                cuts = [it.start for it in self.truncates if it.ok and append.t1 < it.t0 and it.t1 < call["t0"]]
+                claims = [low for low, high in self.claimed(append.call) if append.start <= high]
+                end = min([append.start, *cuts])
+                yield from ((low, end) for low in claims if low < end)
+
     def is_lost(self, start: float, end: float, call: Entry) -> bool:
         """Whether the range has a byte that a failed node may have claimed and that no sound write has filled."""
-        claimed = [(max(start, low), min(end, high)) for low, high in self.claimed(call) if low < end and start < high]
+        spans = [*self.claimed(call), *(self.gaps(call) if call["op"] == "read" else [])]
+        claimed = [(max(start, low), min(end, high)) for low, high in spans if low < end and start < high]
         sound = [it for it in self.changes.within(start, end) if it.ok and it.t1 < call["t0"] and not it.is_truncate]
         filled = [(it.start, min(it.end, self.may_be_cut(it, call))) for it in sound if not self.at_risk(it, call)]
         return bool(without(claimed, [it for it in filled if it[0] < it[1]]))

@@ -184,7 +184,34 @@ AFTER_SILENCES: Doctored = [
     ("W6", "third syncfs", EIO),
     ("W6", "restart", {"t0": 134.2, "t": 134.4}),
 ]
-RECORDS: list[tuple[Callable[[], dict[str, Entry]], Doctored]] = [(death, AFTER_DEATH), (silences, AFTER_SILENCES)]
+
+
+def late_append() -> dict[str, Entry]:
+    """Node f3 is paused with bytes up to 1000 in its memory, and returns after another node's append."""
+    entries = [
+        write("paused write", 4, "f3", 0, 1000, 1),
+        fault("pause", "pause", "f3", 5, 25),
+        call("log append", 6, "f1", "append", start=8000, end=8100, tag=2, t1=23),
+        call("paused close", 26, "f3", "close"),
+        read("tail written", 30, 0, 1000, 1),
+        read("tail gap", 30, 1000, 8000, None),
+        call("trim truncate", 31, "f1", "truncate", start=2000),
+        read("tail cut", 32, 1000, 2000, None),
+    ]
+    return {it["id"]: it for it in entries}
+
+
+AFTER_LATE_APPEND: Doctored = [
+    ("W5", "tail written", {"runs": None, **EIO}),
+    ("W5", "tail gap", {"start": 8100, "end": 8200}),
+    ("W5", "log append", {"start": 1000, "end": 1100}),
+    ("W5", "tail cut", {"start": 2000, "end": 3000}),
+]
+RECORDS: list[tuple[Callable[[], dict[str, Entry]], Doctored]] = [
+    (death, AFTER_DEATH),
+    (silences, AFTER_SILENCES),
+    (late_append, AFTER_LATE_APPEND),
+]
 
 
 def broken(record: dict[str, Entry]) -> set[str]:
