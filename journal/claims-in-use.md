@@ -186,8 +186,63 @@ Before these fixes, 400 seeds with write-behind passed. After them, so did the f
 
 ## File times
 
-A flush is stamped when it is sent. So it replaced a time that another node had set after the write had returned, which independent testing, by a model, found. A change of `mtime` whose reply shows another node's writer now closes the claims, and sets the time again.
-Closing them first would need no second commit, but would cost every `cp -p` a survey. A returned write still moves `mtime` only when it is stored: the holder's answer to a `stat` has no time in it.
+A flush was stamped when it was sent. So it replaced a time that another node had set after the write had returned, which independent testing, by a model, found. A change of `mtime` whose reply shows another node's writer now closes the claims, and sets the time again.
+Closing them first would need no second commit, but would cost every `cp -p` a survey. That left two faults. A returned write moved `mtime` only when it was stored, and a silent holder's late flush still replaced a time that had been set.
+
+| Option | Verdict |
+|---|---|
+| The holder's answer to a `stat` has the time, and the flush draws a new one | The time jumps by up to 5 s with no write, so `rsync` copies again and `tar` says that the file has changed. |
+| A flush keeps a write's stamp only if somebody has seen it | It leaves the second fault. |
+| A `stat` asks every holder, and not only those past the end | Exact, but one `stat` of a checkpoint would ask 16,384 streams. |
+| **The holder stamps each write as it accepts it. Its answer, its own `stat` and the flush all use that stamp** | Chosen (`claims-ends-times`). It costs a reading of the clock and three short locks for each write, which we have not timed. |
+
+What remains: another node does not see the time of a write *before* the file's end until that is stored, and then sees the time of the write. So a backup that goes by "newer than my last run" can miss a write that was buffered during that run, if it was the file's last.
+The time also falls back to the stored one while a holder is silent.
+
+## An append beside a silent holder
+
+**The problem.** An append went after a claim whose holder had been silent for 6 s. The holder returned and released what it had not written, and a log had 3.3 MB of zeros in it. Independent testing, by a model, found that.
+
+| Option | Verdict |
+|---|---|
+| Append at the stored end | It replaces writes that have returned, and hides their loss. |
+| Fail | `prog >> log` would need an operator after every death. |
+| Wait for the lease, and fence the holder | `echo restarting >> log` must fence nobody, and a fence loses writes that could still land. Nor does it help: a release passes a fence. |
+| Refuse the holder's release | A release is true whoever says it, and a rerun sends one too. |
+| **Wait for 15 s of silence, and then mark the claimed bytes as unwritten** | Chosen (`claims-ends-append`). The servers had that mark already, for a size that covered a write in doubt. A late flush covers it, and a release does not. |
+
+The 15 s are counted at the storage servers, from the appender's first recall, so the metadata service is not asked. The first append after a death therefore waits however long ago that was, unless the file has been fenced since.
+The price is that a node which was only paused for that long leaves a gap that gives `EIO`, though it has lost nothing. A truncate or a write mends it.
+
+We also guarded appends that are buffered under a permit, and then could not stage the case: a file whose holder has lapsed never gets an exclusive permit again. The guard is gone.
+
+Other calls that use a size, which may be the end of a lost claim:
+
+| Call | What it does |
+|---|---|
+| `lseek(SEEK_END)` or `fstat`, and then a plain write there | It writes after the claim, at once. **If the holder returns, its unwritten bytes become a hole.** The mount cannot tell this from a rank whose slab begins there, and a mark would leave `EIO` in that rank's neighbour's holes for good. |
+| `ftruncate` to such a size | The same, since the program has named the size. |
+| `copy_file_range`, `sendfile`, `cp` | They read up to that size, and get `EIO` at the first lost byte. `SEEK_DATA` counts claims as data. |
+| `fallocate` | It goes by the stored size. An `ftruncate` that lengthens to less than the claim's end makes a cut. |
+| A lock relative to the end | It starts at the claim's end. |
+| A store to a mapping | Its page cannot be read, so it gets `SIGBUS`. |
+
+The table is from reading the code, and has no tests of its own.
+
+## A thaw beneath a pending change
+
+The model has always failed a thawed holder's sync if its flush meets a bar or an intent. The code only read the bytes back, so it missed a truncate that had yet to cut, and a write whose record was still in the network.
+A member now names such a change in a flush's first round. It matters only for bytes that no renewal has confirmed, so a node that was not silent never fails for it.
+
+We could have waited for the bar to end, and failed only if the cut covered those bytes. But a flush must wait for no bar. So any bar fails them, even that of a truncate which lengthens the file.
+A member names only the highest intent over the flush. If that is the holder's own, or has landed, it hides a lower one.
+
+## A mount that wakes fenced
+
+A flush that meets a higher token must ask the metadata service whether its writer has been fenced. In a run with elections that took up to 44 s, and two calls on that node waited for the stream meanwhile, though the file was sound.
+A seek ended the node's streams first. And to divert a `sendfile`, the read gate borrows the caller's descriptor, whose close waited for the streams like any other, until the gate gave up with `EIO`.
+
+A seek now waits only while the streams make progress, and the mount's own closes do not wait for them. A program's `close` and a page fault still do. We staged it by taking the service away, and have not found out what else made up the 44 s.
 
 ## A fenced holder ended its own lost claim
 

@@ -152,7 +152,7 @@ The other opens beside a live writer, so that nobody is fenced and it is no succ
 | 1. m + 1 grants are too few at 4+2. | A claim takes a write's quorum. |
 | 2. A lapsed holder goes on buffering. | It reads its clock. A frozen machine is the stated exception. |
 | 3. Grants ignore watches. | They recall them. |
-| 4. Compaction fills gaps with zeros. | It gives up. `SEEK_HOLE` counts open claims as data, and appends measure as `stat` does. Those two are not modelled. |
+| 4. Compaction fills gaps with zeros. | It gives up. `SEEK_HOLE` counts open claims as data, which is not modelled. [Appends wait](claims-in-use.md#an-append-beside-a-silent-holder). |
 | 5. Sizes can be short. | See the rules for `stat`. Widening first is the rule that `truncates.cc` checks for writes. |
 | 6. A claim covers synced bytes. | Only vacant bytes are claimed, and flushed bytes take no more writes. |
 | 7. Nobody knows what to rewrite, and sieving reads first. | Claims are stored, and a rerun ends them. A sieve's writes make none. |
