@@ -5,10 +5,10 @@ use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::sync::mpsc;
 use std::thread::Scope;
 
-use harness::{Cluster, Node, Plan, wait_until};
+use harness::{Cluster, Node, wait_until};
 
-use super::syscalls::{read_by_sendfile, this_thread};
-use super::{errno, launch, noise, on_both, open, plan};
+use super::syscalls::{read_by_sendfile, this_thread, wait_until_in};
+use super::{errno, launch, noise, on_both, open};
 
 const CALL: usize = 8192;
 
@@ -139,29 +139,22 @@ fn as_root_a_rank_whose_write_waits_behind_another_ranks_fsync_keeps_its_stream(
     assert!((0..8).map(records_of_try).any(|records| records < 2 * WARM_UP));
 }
 
-/// The mount can give its claims up only once the metadata service has told it of the fence.
+/// The read gate fails a call that it has held for a few seconds. A stream may stall for longer, as on a mount that wakes fenced.
 #[test]
-fn as_root_a_mount_that_wakes_fenced_sends_and_seeks_a_sound_file_before_it_has_given_up_its_claims() {
-    let cluster = crate::fixture::launch(Plan { code: Some("2+3".into()), ..plan(&["--ignore-syncfs"]) });
-    let all_vote = || Ok(cluster.status()?["voters"].as_array().is_some_and(|voters| voters.len() == 6));
-    wait_until("every node to vote", all_vote).unwrap();
-    let ([path, elsewhere], bytes) = (on_both(&cluster, "checkpoint"), noise(1 << 20));
-    let (fenced, reader) = (open(&path), File::open(&path).unwrap());
-    write_in_calls(&fenced, 0, &noise(bytes.len()));
-    cluster.pause(Node::Mount(0)).unwrap();
-    fs::write(elsewhere, &bytes).unwrap();
-    cluster.kill_all([Node::Meta(0), Node::Store(0), Node::Store(1)]).unwrap();
-    cluster.resume(Node::Mount(0));
-
-    let sent = read_by_sendfile(&reader);
-    let found = std::thread::scope(|scope| {
-        let seek = scope.spawn(|| rustix::fs::seek(&reader, rustix::fs::SeekFrom::Data(5)));
-        let has_returned = wait_until("the seek to return", || Ok(seek.is_finished()));
-        cluster.up().unwrap();
-        has_returned.map(|()| seek.join().unwrap())
+fn as_root_a_sendfile_passes_the_read_gate_while_a_stream_on_its_node_is_stalled() {
+    let (cluster, bytes) = (launch_behind(), noise(1 << 20));
+    let [path, _] = on_both(&cluster, "checkpoint");
+    let (writer, reader, servers) = (open(&path), File::open(&path).unwrap(), || (0..5).map(Node::Store));
+    write_in_calls(&writer, 0, &bytes);
+    servers().for_each(|server| cluster.pause(server).unwrap());
+    let (began, thread) = mpsc::channel();
+    let sending = std::thread::spawn(move || {
+        began.send(this_thread()).unwrap();
+        read_by_sendfile(&reader)
     });
-    assert!(sent.is_ok_and(|sent| !sent.is_empty() && bytes.starts_with(&sent)));
-    assert_eq!(found.unwrap(), Ok(5));
+    wait_until_in(libc::SYS_sendfile, thread.recv().unwrap());
+    servers().for_each(|server| cluster.resume(server));
+    assert!(sending.join().unwrap().is_ok_and(|sent| !sent.is_empty() && bytes.starts_with(&sent)));
 }
 
 #[test]
