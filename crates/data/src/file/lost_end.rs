@@ -38,11 +38,11 @@ impl File {
             sleep(HOLDER_POLL).await;
             return Ok(false);
         }
-        // A stream that died while it made several claims may lack one between its anchor and the next.
+        // A stream that died while it made several claims may lack one of the first.
         let mut gap = Ranges::new(0..0);
         for (_, claim, reach) in claims.iter().filter(|(.., reach)| reach.generation == end.generation) {
-            let anchor = claim.claim_terms().and_then(|terms| terms.anchor);
-            gap.add(anchor.unwrap_or(claim.in_file().start)..reach.end, usize::MAX);
+            let forecast = claim.claim_terms().and_then(|terms| terms.forecast);
+            gap.add(forecast.map_or(claim.in_file().start, |it| it.start)..reach.end, usize::MAX);
         }
         let pieces = gap.take(&(stored.end..end.end)).into_iter().flat_map(|part| self.layout().pieces(part));
         let facts = Vec::from_iter(pieces.map(|piece| {
