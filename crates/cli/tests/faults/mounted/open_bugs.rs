@@ -103,3 +103,9 @@ fn known_bug_fe5_as_root_an_idle_mapping_stores_nothing_in_an_account_that_has_l
 fn known_bug_ff3_as_root_a_copy_ends_under_a_fast_timer() {
     play("FF3");
 }
+
+#[test]
+#[should_panic(expected = "PC6: ")]
+fn known_bug_pc6_as_root_a_buffered_file_that_was_synced_and_closed_outlives_its_node() {
+    play("PC6");
+}
