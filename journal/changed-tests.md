@@ -453,3 +453,32 @@ When a rank's zeros for lost bytes were taken away, and a rerun's release was na
 | `a_successor_knows_whether…` | It closes the rerun's descriptor first, because a node now asks once while it has the file open. |
 | The simulator's rerun | It repeats the lost call and those that follow with no gap, since one call no longer ends a stream that is known to go further. |
 | `claims/rerun.cc` | Rewritten for the new rule. Its exception is narrower, and the old rule fails it. |
+
+## A second reading of the changes for the release
+
+The reader, a model, wrote none of these, and read the tests and not the product. It did not read the golden files or the models.
+
+| Change | Verdict |
+|---|---|
+| The tests of a rank's zeros become two: `EIO` under a lock, and no loss under one | Stricter: no read of a lost byte may succeed. The second shows by a count that a whole-file lock still buffers. |
+| `a_dead_nodes_job_is_run_again…` reruns collectively | Weaker, because the promise is. A job that sieves can no longer be run in place over a first run that did not, as when one rank becomes several. The new test of sieving has no lost byte, and demands that. |
+| `a_successor_knows_whether…` closes its descriptor first | Weaker by one case: the answer is no longer demanded to change while the file stays open. |
+| The simulator's rerun repeats the contiguous calls too | Weaker by design. It also takes in a neighbour's contiguous calls. Its judge still accepts a hole after any descriptor's sync on that node, so only the staged scenes check the narrower rule. |
+| The simulator's excuses for lost claims, time-outs, gaps and overtaken writes | Stricter. With a short deadline, any delay around a call still excuses its `EIO`. |
+| It does not take a new descriptor's sync as closing an abandoned claim | Sound for a fenced run. It is wider than that, since a possible lapse is enough, and a lapse alone fences nothing. It excuses only `EIO` and sizes. |
+| It lets a descriptor claim across a skip of a sixteenth of a write | It follows the client. The manual, when read, did not state that rule. |
+| The tests of a frozen holder and of a set time move to files of their own | As strict |
+| The stream check excuses `EIO` in the gap before an append | It was wider than the rule in two ways: any silence excused the gap, and zeros there passed. Both are mended. |
+
+That reader narrowed the judge of the stream check. **Those changes have had no second reader.** The self-test has a doctored record for each.
+
+| Excuse | Before | Now |
+|---|---|---|
+| A claim | Any fault of the mount, until a close or a rerun | A death, or 3 s of silence. It ends soon after an unfenced node is back. |
+| `EIO` from `syncfs` | The node had ever failed | A descriptor of this very mount lost its hold, and that was not yet both mended and reported |
+| `EIO` under a lock | Any fault of over 10 s | That, and another node's lock |
+| A fence | Another node's open for writing, after a fault of any length | An open or truncate that did not fail, and ended over 10 s into the fault. An append's open does not count. |
+| A virtual machine's doubt | Covered by the line above | Untrusted clocks, and a rival's truncate or change to unsaved bytes during the fault |
+| A refused rename, link or seek | Any fault of its own node during the call | Nothing of its own |
+| An old job's rename or link | Any other node's open for writing during the lapse | One that succeeded, by a program that started during the lapse |
+| Zeros after a successor's sync | All later bytes of the dead descriptor | The rest of the one stream that the syncing descriptor wrote into |

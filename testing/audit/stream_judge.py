@@ -96,6 +96,8 @@ class Claim:
     end: float
     since: float
     until: float
+    #: For how long its node was not heard.
+    silence: float
 
 
 class Changes:
@@ -130,6 +132,7 @@ class File:
         self.writes = [
             Change(it.get("start", 0), it.get("end", inf), it["tag"], it) for it in calls if it["op"] in ("write", "append")
         ]
+        self.appends = [it for it in self.writes if it.call["op"] == "append" and it.ok]
         self.changes = Changes(self.writes + self.truncates)
         self.shown = Changes(Change(a, b, tag, it) for it in calls for a, b, tag in it.get("runs", []))
         self.syncs = {fd: [it for it in own if it["op"] in ("fsync", "close")] for fd, own in self.by_fd.items()}
@@ -181,7 +184,7 @@ class File:
             closes = [it["t1"] for it in self.syncs[fd] if it["op"] == "close"]
             closed = closes[0] if closes and all(it.saved < inf for it in writes) else inf
             for fault in self.faults_of(writes[0].call["node"], writes[0].t0, closed):
-                if not is_death(fault) and length(fault) < SHORTEST_SILENCE:
+                if (silence := inf if is_death(fault) else length(fault)) < SHORTEST_SILENCE:
                     continue
                 begun = [it for it in writes if it.t0 < fault["t"]]
                 start = min((it.start for it in begun if it.saved > fault["t0"]), default=begun[-1].end)
@@ -192,12 +195,12 @@ class File:
                 # A node that returns unfenced stores its bytes, even those of a program that was killed meanwhile.
                 if not is_death(fault) and not self.is_fenced(fault, inf):
                     ends.append(heard_again(fault))
-                yield Claim(fd, start, begun[-1].end + CLAIM_REACH, fault["t0"], min([closed, *ends]))
+                yield Claim(fd, start, begun[-1].end + CLAIM_REACH, fault["t0"], min([closed, *ends]), silence)
 
-    def claimed(self, call: Entry) -> Iterator[Span]:
-        """The bytes that failed nodes may have held during the call."""
+    def claimed(self, call: Entry, silence: float = 0) -> Iterator[Span]:
+        """The bytes that nodes may have held during the call, if they were not heard for longer than `silence`."""
         for claim in self.claims:
-            if claim.since < call["t1"] and call["t0"] < claim.until:
+            if claim.since < call["t1"] and call["t0"] < claim.until and claim.silence > silence:
                 last = max(it["t0"] for it in self.by_fd[claim.fd] if it["op"] == "write")
                 cuts = [it.start for it in self.truncates if it.ok and max(claim.since, last) < it.t0 < it.t1 < call["t0"]]
                 if claim.start < (end := min([claim.end, *cuts])):
@@ -236,6 +239,8 @@ class File:
             return
         holes: list[Span] = []
         if tag == ZEROS:
+            if any(low < end and start < high for low, high in self._skipped_by_appends(call)):
+                yield "W2", "zeros lie between an append and the file's earlier end", call
             risked = [((it.call["fd"], it.stream), it) for it in near if self.at_risk(it, call)]
             limits = {stream: self.given_up(it, call) for stream, it in dict(risked).items()}
             holes = [(max(it.start, limits[stream]), it.end) for stream, it in risked]
@@ -251,6 +256,15 @@ class File:
                     if wrong := without([(max(start, change.start), min(end, change.end))], excused):
                         yield promise, f"{wrong[0]} has tag {tag} after {brief(change.call)}", call
                         return
+
+    def _skipped_by_appends(self, call: Entry) -> Iterator[Span]:
+        """The bytes before an append that no call had reached, unless a truncate has cut into them since."""
+        for append in self.appends:
+            if append.t1 < call["t0"] and self.may_be_cut(append, call) >= append.start:
+                earlier = [it for it in self.changes.all if it.t0 < append.t1]
+                ends = [it.start if it.is_truncate else it.end for it in earlier if it.is_truncate or it.start < append.start]
+                if (end := max(ends, default=0)) < append.start:
+                    yield end, append.start
 
     def check_size(self, least: float, most: float, call: Entry) -> Iterator[Finding]:
         """The call has shown that the size is within these bounds."""
@@ -272,11 +286,11 @@ class File:
 
     def gaps(self, call: Entry) -> Iterator[Span]:
         """The claimed bytes that an append has gone after. They outlast the claim, until a truncate cuts them off."""
-        for append in (it for it in self.writes if it.call["op"] == "append" and it.ok and it.t0 < call["t1"]):
+        for append in (it for it in self.appends if it.t0 < call["t1"]):
             earlier = [it for it in self.changes.within(append.start - 1, append.start + 1) if it.t1 < append.t0 and it.ok]
             if not any(append.start == (it.start if it.is_truncate else it.end) for it in earlier):
                 cuts = [it.start for it in self.truncates if it.ok and append.t1 < it.t0 and it.t1 < call["t0"]]
-                claims = [low for low, high in self.claimed(append.call) if append.start <= high]
+                claims = [low for low, high in self.claimed(append.call, SHORTEST_LAPSE) if append.start <= high]
                 end = min([append.start, *cuts])
                 yield from ((low, end) for low in claims if low < end)
 
@@ -345,7 +359,7 @@ class File:
         return not self.trusts_clocks and any(
             change.call["node"] not in fault["nodes"] and fault["t0"] < change.t1 and change.t0 < min(by, heard_again(fault))
             for write in unsaved
-            for change in self.changes.within(write.start, write.end)
+            for change in self.changes.within(write.start, write.end) + self.truncates
         )
 
     def losses(self, call: Entry) -> Iterator[float]:

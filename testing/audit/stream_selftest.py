@@ -202,6 +202,9 @@ def late_append() -> dict[str, Entry]:
 
 
 AFTER_LATE_APPEND: Doctored = [
+    ("W2", "tail gap", {"error": None, "runs": [[7999, 8000, 0]]}),
+    ("W2", "tail gap", {"error": None, "runs": [[1000, 1001, 0]]}),
+    ("W5", "pause", {"t0": 16}),
     ("W5", "tail written", {"runs": None, **EIO}),
     ("W5", "tail gap", {"start": 8100, "end": 8200}),
     ("W5", "log append", {"start": 1000, "end": 1100}),
