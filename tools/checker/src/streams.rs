@@ -3,10 +3,10 @@
 //!
 //! | what is given up | how the history changes |
 //! |---|---|
-//! | A silent node may have reserved bytes past the end of the file, and sizes cover those. | A failed write of those bytes accounts for the sizes. It supplies no byte to any read. |
+//! | A silent node may have reserved bytes past the end of the file, and sizes cover those. | A failed write of those bytes accounts for the sizes, until the node has synced. It supplies no byte to any read. |
 //! | An unsynced write may vanish, if its node was frozen, or a rerun has ended a dead node's stream. | From then on the write has no outcome. |
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use crate::{
     Call, Event, History, Outcome, Stamp, Summary, Violation, bytes, growth, names, size, timelines,
@@ -28,6 +28,8 @@ pub struct Reservation {
     pub end: u64,
     /// A truncate that begins after this time cuts them off.
     pub made_by: u64,
+    /// No size that is asked for after this time covers them, because their node has given them back.
+    pub released_by: Option<u64>,
 }
 
 /// Like [`crate::check`] and [`crate::check_growth`], for files that are written behind. `leeways` has one entry for each event.
@@ -59,14 +61,30 @@ pub fn check_streams(history: &History, leeways: &[Leeway]) -> Result<Summary, V
         Some(_) => Event { outcome: Outcome::Pending, ..event.clone() },
         None => event.clone(),
     };
-    check_files(&Vec::from_iter(events().map(relax)), &reservations)?;
+    let relaxed = Vec::from_iter(events().map(relax));
+    check_files(&relaxed, &reservations)?;
+    check_sizes_after_releases(&relaxed, leeways)?;
     let on_names = history.events().iter().filter(|event| event.call.file().is_none());
     names::check(on_names.collect(), names::Late::Forever)?;
     Ok(Summary::of(history))
 }
 
+/// Judges the sizes after each release again, without the reservations that had been given back by then.
+fn check_sizes_after_releases(events: &[Event], leeways: &[Leeway]) -> Result<(), Violation> {
+    let released_by = |leeway: &Leeway| leeway.reservation?.released_by;
+    BTreeSet::from_iter(leeways.iter().filter_map(released_by)).into_iter().try_for_each(|release| {
+        let standing =
+            events.iter().zip(leeways).filter(|(_, it)| released_by(it).is_none_or(|by| by > release));
+        let reservations = Vec::from_iter(standing.filter_map(|(event, it)| as_failed_write(event, it)));
+        let is_judged =
+            |it: &&Event| it.start > release || !matches!(it.call, Call::Read { .. } | Call::Stat { .. });
+        let events = events.iter().filter(is_judged).chain(&reservations);
+        timelines(events).try_for_each(|(_, timeline)| size::check(&timeline))
+    })
+}
+
 fn as_failed_write(event: &Event, leeway: &Leeway) -> Option<Event> {
-    let (&Call::Write { file, offset, .. }, Reservation { end, made_by }) =
+    let (&Call::Write { file, offset, .. }, Reservation { end, made_by, .. }) =
         (&event.call, leeway.reservation?)
     else {
         return None;
@@ -97,9 +115,14 @@ mod tests {
 
     #[test]
     fn a_reservation_accounts_for_a_longer_size_and_for_nothing_else() {
-        let reserved = Leeway { reservation: Some(Reservation { end: 10, made_by: 3 }), ..Leeway::default() };
+        let until = |released_by| Leeway {
+            reservation: Some(Reservation { end: 10, made_by: 3, released_by }),
+            ..Leeway::default()
+        };
+        let reserved = until(None);
         let size = |leeway, size| verdict(leeway, Call::Stat { file: 1 }, Outcome::Size(size));
         assert_eq!(size(reserved, 10), None);
+        assert_eq!([size(until(Some(5)), 10), size(until(Some(4)), 10)], [None, Some(Kind::TooLong)]);
         assert_eq!(size(reserved, 11), Some(Kind::TooLong));
         assert_eq!(size(reserved, 3), Some(Kind::TooShort));
         assert_eq!(size(Leeway::default(), 10), Some(Kind::TooLong));

@@ -266,7 +266,11 @@ impl<'a> Judge<'a> {
             let may_vanish = claimer.is_buffered && synced.is_none();
             Leeway {
                 may_vanish_from: may_vanish.then(|| thawed.or_else(|| self.takeover(&claimer))).flatten(),
-                reservation: Some(Reservation { end: claimer.claimed_until, made_by }),
+                reservation: Some(Reservation {
+                    end: claimer.claimed_until,
+                    made_by,
+                    released_by: synced.map(|sync| sync.end),
+                }),
             }
         };
         self.events().map(|event| self.claimer(event).map(of).unwrap_or_default()).collect()
