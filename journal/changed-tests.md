@@ -431,12 +431,13 @@ Three more changed after the first full run, and **have had no second reader:**
 
 ## The simulator's judge of streams
 
-The first five changes are stricter. The last two excuse more, each only what the manual states.
+The first six changes are stricter. The last two excuse more, each only what the manual states.
 
 | Excuse | Before | Now |
 |---|---|---|
 | `EIO` on a lost claim, and a size that covers one | Any fault of the holder before its sync, however brief or long ago. With a short deadline, also any fault of a server. Any full disk. | The holder died, could have lost its lease, or met full disks for a whole deadline. A fault that passes excuses an `EIO` only around that call, and with the shipped deadline only if it is the holder's own and lasts 2.2 s. |
 | A size that covers a silent holder's claim | Until the next truncate | Also only until that holder's sync has succeeded |
+| A rerun's hole in place of a lost write | Any descriptor of the syncing node had written before it | The syncing descriptor itself had |
 | A time-out beside a silent holder | Any call on the file | A write must meet the claim, and a read the claim or the file's end. |
 | Claimed gaps | Any descriptor that had gone back in the file | One that has written into bytes that it had skipped, or has skipped a sixteenth of a write at most |
 | An overtaken write | Any buffered write of a harmed node to that file | That byte, another client's change to it, untrusted clocks, and a fault before the sync |

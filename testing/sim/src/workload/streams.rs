@@ -418,12 +418,12 @@ impl<'a> Judge<'a> {
     }
 
     /// When a rerun may first have turned this write into a hole. That takes the sync of a descriptor that was opened after
-    /// the write, on a node that has written up to it, or into it.
+    /// the write, and has itself written before its end.
     fn takeover(&self, lost: &Claimer) -> Option<u64> {
         let is_rerun = |sync: &&Event| {
             let leads_up_to_it = |it: &Event| {
                 matches!(it.call, Call::Write { file, offset, .. } if file == lost.file && offset < lost.end)
-                    && it.client == sync.client
+                    && self.descriptor(it) == self.descriptor(sync)
                     && it.start < sync.end
             };
             sync.call == Call::Sync { file: lost.file }
