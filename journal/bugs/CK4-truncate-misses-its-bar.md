@@ -7,6 +7,7 @@ Found by the simulator's lasting faults (`--lasting`). ec6026f9 gave each trunca
 ## How it shows
 
 Every message takes 650 ms more. In seed 33 a truncate with no other ahead of it takes 80 s, where the limit is 60 s and others take about 45 s. It succeeds, and no byte is wrong. In seed 46, with random delays, one takes 67 s. The other 98 of the first 100 seeds pass.
+One plain seed in 6,000 met it too: with a slow link to the metadata leader, a truncate took 27 s, where the limit is 20 s.
 
 ## Cause
 

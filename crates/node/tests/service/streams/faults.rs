@@ -219,6 +219,20 @@ fn a_live_holder_that_has_lost_its_sessions_is_waited_for_however_slow_its_flush
 }
 
 #[test]
+#[should_panic(expected = "SI1: ")]
+fn known_bug_si1_an_open_does_not_wait_for_a_holder_whose_lease_lapsed_long_ago() {
+    with_two_clients(async |site, holder, other| {
+        die_while_buffering(site, &holder, 0).await;
+        sleep(2 * LEASE_TIME).await;
+        open(&site.client("third").await).await.measure().await.unwrap();
+        let began = site.world.elapsed();
+        open(&other).await.measure().await.unwrap();
+        let took = site.world.elapsed() - began;
+        assert!(took < seconds(2), "SI1: the open took {took:?}");
+    });
+}
+
+#[test]
 fn a_client_that_ends_during_an_outage_gives_its_buffered_bytes_up_at_the_deadline() {
     with_two_clients(async |site, _, other| {
         let hasty = site.client_with("hasty", Options { deadline: seconds(5), ..write_behind() }).await;
