@@ -484,3 +484,13 @@ That reader narrowed the judge of the stream check. **Those changes have had no 
 | A refused rename, link or seek | Any fault of its own node during the call | Nothing of its own |
 | An old job's rename or link | Any other node's open for writing during the lapse | One that succeeded, by a program that started during the lapse |
 | Zeros after a successor's sync | All later bytes of the dead descriptor | The rest of the one stream that the syncing descriptor wrote into |
+
+## Model configurations that no longer failed
+
+Since `08d8f3b4`, a fence seals an epoch before it frees staged fragments. That alone prevents what five older `without-*` configurations were to show, so they passed, and the whole model had not been run since.
+For three of them we ran the model before and after that commit. No configuration that must pass had failed.
+
+| Configuration | Change |
+|---|---|
+| `without-knowing-sources`, `-staging-empty`, `-counting-keepers`, `-settling-narrow` | They also leave out the seals, and fail S7 again. Three new `unsealed-*` configurations show that S7 holds without the seals alone. |
+| `without-clearing` | **Weaker:** it now must pass, and its rule counts as margin. Without the seals S4 fails whether or not the rule is on, so no pair shows that the rule is needed. |
