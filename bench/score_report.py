@@ -10,6 +10,13 @@ import charts
 
 HERE = Path(__file__).resolve().parent
 RUNS = [json.loads(line) for line in (HERE / "results/scoreboard.jsonl").read_text().splitlines()]
+# The row `slabs` is from bench/run's cases `uncapped`, `moosefs` and `gluster`.
+CHARTED = {
+    "Stripeline, defaults, untrusted clocks": "Stripeline",
+    "MooseFS, 2 copies": "MooseFS",
+    "GlusterFS, 2 copies": "GlusterFS",
+    "The limit: no file system, 16+4": "probe",
+}
 
 
 def runs(system: str, row: str, figure: str, clocks: str = "trusted") -> list[float]:
@@ -38,11 +45,9 @@ def main() -> None:
     for (clocks, row), run in rows.items():
         figures = [key for key in run if key not in ("system", "clocks", "host_wait_s", "row")]
         print(f"| `{row}` |", *(f"{cell} |" for figure in figures for cell in cells(commit, row, figure, clocks)))
-    systems = {"Stripeline, 16+4, encrypted": commit, "MooseFS, 2 copies": "MooseFS", "No file system, 16+4": "probe"}
-    rates = {label: runs(system, "1MiB", "write") for label, system in systems.items()}
-    title = f"MiB/s of 64 ranks writing one file to 64 servers, at {commit}"
-    if all(rates.values()):
-        (HERE.parent / "docs/checkpoint.svg").write_text(charts.bars(title, rates))
+    rates = {label: runs(system, "slabs", "write") for label, system in CHARTED.items()}
+    title = "MiB/s of 64 ranks writing one file to 20 servers"
+    (HERE.parent / "docs/checkpoint.svg").write_text(charts.bars(title, rates))
 
 
 if __name__ == "__main__":
