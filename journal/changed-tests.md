@@ -458,17 +458,21 @@ When a rank's zeros for lost bytes were taken away, and a rerun's release was na
 
 ## A second reading of the changes for the release
 
-The reader, a model, wrote none of these, and read the tests and not the product. It did not read the golden files or the models.
+The reader, a model, wrote none of these, and read the tests and not the product. It did not read the golden files or the models' code, and ran none of these but the stream check.
 
 | Change | Verdict |
 |---|---|
 | The tests of a rank's zeros become two: `EIO` under a lock, and no loss under one | Stricter: no read of a lost byte may succeed. The second shows by a count that a whole-file lock still buffers. |
 | `a_dead_nodes_job_is_run_again…` reruns collectively | Weaker, because the promise is. A job that sieves can no longer be run in place over a first run that did not, as when one rank becomes several. The new test of sieving has no lost byte, and demands that. |
 | `a_successor_knows_whether…` closes its descriptor first | Weaker by one case: the answer is no longer demanded to change while the file stays open. |
-| The simulator's rerun repeats the contiguous calls too | Weaker by design. It also takes in a neighbour's contiguous calls. Its judge still accepts a hole after any descriptor's sync on that node, so only the staged scenes check the narrower rule. |
+| The simulator's rerun repeats the contiguous calls too | Weaker by design. It also takes in a neighbour's contiguous calls. Only the staged scenes check how far a rerun must write. |
 | The simulator's excuses for lost claims, time-outs, gaps and overtaken writes | Stricter. With a short deadline, any delay around a call still excuses its `EIO`. |
 | It does not take a new descriptor's sync as closing an abandoned claim | Sound for a fenced run. It is wider than that, since a possible lapse is enough, and a lapse alone fences nothing. It excuses only `EIO` and sizes. |
-| It lets a descriptor claim across a skip of a sixteenth of a write | It follows the client. The manual, when read, did not state that rule. |
+| It lets a descriptor claim across a skip of a sixteenth of a write | It follows the client, and the manual now states that rule. |
+| It excuses a size only until the holder's sync, and a rerun's hole only by the syncing descriptor's writes | Stricter. The first is a further pass over the same history, and has a unit test. |
+| Four of the model's `without-*` configurations leave out the seals too | As strict about those rules: each has a twin that passes with only the seals left out. They now show that each rule is needed without seals, and not in the shipped protocol. |
+| `without-clearing` must pass | Weaker, as its author says. Nothing shows any longer that the rule is needed. No configuration of the shipped protocol changed. |
+| SI1's expected failure | New. The simulator's limit of 20 s is unchanged, so such seeds still fail. |
 | The tests of a frozen holder and of a set time move to files of their own | As strict |
 | The stream check excuses `EIO` in the gap before an append | It was wider than the rule in two ways: any silence excused the gap, and zeros there passed. Both are mended. |
 
