@@ -335,7 +335,8 @@ A narrower copy of the judge was run on six records. It found no further error t
 | The tests of sieving declare a rank's descriptor | Stricter |
 | The scene of the sabotage `ClaimOverData` overwrites another node's bytes | It had stopped catching its switch, since a stream no longer began on the holder's own bytes. Its demand is the same. |
 
-That reader then changed the stream check's judge, after two false alarms in long runs. Nobody else has read these changes.
+That reader then changed the stream check's judge, after two false alarms in long runs (`a661aa44`). A later second reader, a model, found that this lets no wrong byte through.
+But `is_old_jobs` is too wide: it should require a taker that succeeded, and that started after the lapse.
 
 | Change | Why |
 |---|---|
@@ -422,12 +423,17 @@ These are as strict as before, or stricter:
 | The browser's helper, the watched page, the slow syncs and the removed field `usual_time` | No demand changed. |
 
 After that reading, two of the weaker tests were mended: the truncate in `rollbacks.rs` cuts a stream, and the random programs run on synchronous mounts, as they used to.
-Three more changed after the first full run, and **have had no second reader:**
+Three more changed after the first full run. A second reader, a model, has since read all five.
 
-| Test | Change |
-|---|---|
-| Two that read `getstripe` on a mount that `syncfs` does not reach | They expect its new words. |
-| `…keeps_the_size_of_a_mapped_file_though_the_servers_stall…` | Under load it failed 4 times in 30 with the code of `ca01291d`, and 2 in 17 now, on a far size. By reading, the stall ends the mount's watch, which makes the size far by design until it has caught up. The test now waits for a near size, which must be exact at once. That is weaker by the wait. It passed 30 of 30. |
+| Test | Change | Verdict |
+|---|---|---|
+| Two that read `getstripe` on a mount that `syncfs` does not reach, in `old_syncs.rs` and `unasked.rs` | They expect its new words. | As strict as before |
+| The truncate in `rollbacks.rs` | It cuts a stream. | Sound, but it did not prove that the writes were buffered. It now also cuts a stream in the middle, and counts the records that are left. |
+| The random programs | They run on synchronous mounts. | They should run both ways, and now do. Only the synchronous run demands that calls go around the mount. |
+| `…keeps_the_size_of_a_mapped_file_though_the_servers_stall…` | Under load it failed 4 times in 30 with the code of `ca01291d`, and 2 in 17 now, on a far size. By reading, the stall ends the mount's watch, which makes the size far by design until it has caught up. `e5e49541` let every reading wait for a near size. | **Weaker,** since a far size was accepted at any time, and for as long as `wait_until` waits. |
+
+That test now has the form that the reader asked for. It accepts a far size only if that is exactly `3 << 61`, and only from a caught stall until the first near reading after its thaw, for 5 s at most after the thaw.
+Any other wrong size fails at once.
 
 ## The simulator's judge of streams
 

@@ -7,6 +7,7 @@ use std::os::unix::fs::{FileExt, PermissionsExt};
 use std::os::unix::process::ExitStatusExt;
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
+use std::sync::Mutex;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::thread;
@@ -358,7 +359,36 @@ fn a_mapping_reaches_as_far_as_a_stat_has_said_though_an_eviction_came_between()
     assert_eq!((size, mapper.look(FAR)), (FAR + 3, "far".into()));
 }
 
-/// The mount cannot see the mapper, and so does not watch the file's end. It needs a `stat` of its own when the file shrinks.
+/// A stall of the servers ends a mount's watch on a file's end. The mount then gives the kernel a far size, until it has caught up.
+#[derive(Clone, Copy, Debug)]
+enum Stall {
+    /// There has been none, or the kernel has had a near size since it ended.
+    Over,
+    UnderWay,
+    ThawedAt(Instant),
+}
+
+/// The kernel's size of a file. Only after a stall may that be the far size for a while, and then it is read again.
+fn kept_size_after(stall: &Mutex<Stall>, file: &File) -> u64 {
+    const FAR_SIZE: u64 = 3 << 61;
+    const CATCHING_UP_MAX: Duration = Duration::from_secs(5);
+    loop {
+        let mut stall = stall.lock().unwrap();
+        match (*stall, kept_size(file)) {
+            (Stall::UnderWay, FAR_SIZE) => {}
+            (Stall::ThawedAt(thawed), FAR_SIZE) if thawed.elapsed() < CATCHING_UP_MAX => {}
+            (Stall::UnderWay, size) => return size,
+            (_, size) => {
+                *stall = Stall::Over;
+                return size;
+            }
+        }
+        drop(stall);
+        thread::sleep(Duration::from_millis(1));
+    }
+}
+
+/// The mount cannot see the mapper, so it keeps the kernel's size true. That takes a `stat` of its own when the file shrinks.
 #[test]
 fn as_root_the_kernel_keeps_the_size_of_a_mapped_file_though_the_servers_stall_at_the_mounts_own_stat() {
     let (cluster, done) = (launch(&["--deadline", "1h"]), AtomicBool::new(false));
@@ -370,24 +400,16 @@ fn as_root_the_kernel_keeps_the_size_of_a_mapped_file_though_the_servers_stall_a
     let (writer, reader) = (with_old_bytes(&there), File::open(&here).unwrap());
     writer.set_len(FAR).unwrap();
     let mut mapper = Mapper::start(&here, libc::MAP_PRIVATE);
-    // A stall ends the mount's watch on the file's end. It then makes the size far, and lowers it again in the background.
-    let near_size = || {
-        let mut size = 0;
-        wait_until("a near size", || {
-            size = kept_size(&reader);
-            Ok(size < 3 << 61)
-        })
-        .unwrap();
-        size
-    };
+    let last_stall = Mutex::new(Stall::Over);
+    let sizes = || (reader.metadata().unwrap().len(), kept_size_after(&last_stall, &reader));
     thread::scope(|scope| {
         let stats = scope.spawn(|| {
             for size in (FAR + 1..).take_while(|_| !done.load(Relaxed)) {
                 assert_eq!(mapper.look(0), "old");
                 writer.write_all_at(b"x", size).unwrap();
-                assert_eq!((reader.metadata().unwrap().len(), near_size()), (size + 1, size + 1));
+                assert_eq!(sizes(), (size + 1, size + 1));
                 writer.set_len(size).unwrap();
-                assert_eq!((reader.metadata().unwrap().len(), near_size()), (size, size));
+                assert_eq!(sizes(), (size, size));
             }
         });
         let is_caught = || {
@@ -396,6 +418,7 @@ fn as_root_the_kernel_keeps_the_size_of_a_mapped_file_though_the_servers_stall_a
             thread::sleep(Duration::from_millis(1));
             let is_caught = is_in_own_stat(daemon);
             if is_caught {
+                *last_stall.lock().unwrap() = Stall::UnderWay;
                 freeze(&cluster);
             }
             signal(Signal::CONT);
@@ -403,6 +426,7 @@ fn as_root_the_kernel_keeps_the_size_of_a_mapped_file_though_the_servers_stall_a
                 // Longer than the mount waits for one `stat`. The page is evicted meanwhile.
                 thread::sleep(Duration::from_secs(6));
                 thaw(&cluster);
+                *last_stall.lock().unwrap() = Stall::ThawedAt(Instant::now());
             }
             is_caught
         };

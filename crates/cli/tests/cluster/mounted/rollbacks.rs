@@ -14,6 +14,7 @@ use rustix::fs::{FallocateFlags, OFlags, fallocate, fgetxattr, fremovexattr, ino
 
 use super::odd_mounts::OddMount;
 use super::trouble::{can_be_killed_in, freeze, thaw};
+use super::write_behind::records;
 use super::{HEALTHY, launch, on_both, open, syscalls};
 
 const SLAB: &[u8] = b"another node's slab";
@@ -151,13 +152,16 @@ fn as_root_an_unseen_caller_can_truncate_to_the_size_that_the_kernel_keeps() {
 fn as_root_an_unseen_callers_truncate_cuts_what_another_mount_has_buffered() {
     let cluster = launch(&[]);
     let mount = OddMount::blind(&cluster);
-    let [_, there] = on_both(&cluster, "file");
-    let (file, mut other) = (open(&mount.join("file")), open(&there));
-    // All but the first 64 KiB are written behind.
-    (0..64).for_each(|_| other.write_all(&[7; 8192]).unwrap());
-    file.set_len(0).unwrap();
-    other.sync_all().unwrap();
-    assert_eq!(fs::read(there).unwrap(), b"");
+    for (name, kept_calls) in [("emptied", 0), ("shortened", 48)] {
+        let [_, there] = on_both(&cluster, name);
+        let (file, mut other) = (open(&mount.join(name)), open(&there));
+        (0..64).for_each(|_| other.write_all(&[7; 8192]).unwrap());
+        file.set_len(kept_calls as u64 * 8192).unwrap();
+        other.sync_all().unwrap();
+        assert!(fs::read(there).unwrap() == vec![7; kept_calls * 8192], "{name}");
+    }
+    // Only the first eight calls are synchronous, and each of those leaves a record.
+    assert!(records(&cluster, "/shortened") < 24, "the writes were not buffered");
 }
 
 #[test]

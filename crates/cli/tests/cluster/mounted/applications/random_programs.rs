@@ -3,6 +3,7 @@
 use std::fs;
 use std::process::Command;
 
+use super::super::write_behind::launch_behind;
 use super::super::{noise, succeed};
 use super::Site;
 use super::failed_writes::Account;
@@ -12,7 +13,18 @@ const SEEDS: u64 = 12;
 
 #[test]
 fn random_programs_are_told_the_same_and_leave_the_same_with_and_without_run() {
-    let site = Site::synchronous();
+    let [plain, direct] = compare_random_programs(Site::synchronous());
+    assert!(direct < plain, "no call went around the mount: {direct} bytes against {plain}");
+}
+
+/// There `run` leaves plain writes to the mount, so the traffic would show nothing about them.
+#[test]
+fn random_programs_are_told_the_same_on_mounts_that_write_behind() {
+    compare_random_programs(Site::on(launch_behind()));
+}
+
+/// Returns how many bytes have passed through the mounts, without `run` and with it.
+fn compare_random_programs(site: Site) -> [u64; 2] {
     let (program, source) =
         (site.build("cc -O2 -pthread -o program $1/random_calls.c"), site.workshop.path().join("source"));
     fs::write(&source, noise(4 << 20)).unwrap();
@@ -39,5 +51,5 @@ fn random_programs_are_told_the_same_and_leave_the_same_with_and_without_run() {
         assert_eq!(difference, None, "seed {seed}, which without run was told:\n{}", plain.0);
         assert!(plain == direct, "seed {seed} has left different files");
     }
-    assert!(passed[1] < passed[0], "no call went around the mount: {passed:?}");
+    passed
 }
