@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use client::Client;
-use fsck::{Progress, Report};
+use fsck::{Problem, Progress, Report};
 use fuse::control::{Channel, Identify};
 use protocol::FileId;
 use protocol::meta::ClusterId;
@@ -166,14 +166,31 @@ fn summary(report: &Report) -> String {
 }
 
 fn advice(report: &Report) -> String {
-    let remedy = match report.silent_servers[..] {
-        _ if report.problems.iter().all(|problem| matches!(problem, fsck::Problem::Miscounted { .. })) => {
+    const RERUN: &str =
+        "where a write never finished, run its job again over the file, or truncate or delete that";
+    let is_unwritten = |problem: &&Problem| matches!(problem, Problem::Unwritten { .. });
+    let (unwritten, others): (Vec<_>, Vec<_>) = report.problems.iter().partition(is_unwritten);
+    let remedies =
+        [(!unwritten.is_empty()).then_some(RERUN), (!others.is_empty()).then(|| remedy(report, &others))];
+    let remedy = Vec::from_iter(remedies.into_iter().flatten()).join("; for the rest, ");
+    let trash = if report.trashed_files > 0 {
+        "; `stripeline trash empty` deletes files that are in the trash"
+    } else {
+        ""
+    };
+    format!("found {} problems; {remedy}{trash}", report.problems.len())
+}
+
+/// What to do about problems that a rerun does not mend.
+fn remedy(report: &Report, problems: &[&Problem]) -> &'static str {
+    match report.silent_servers[..] {
+        _ if problems.iter().all(|problem| matches!(problem, Problem::Miscounted { .. })) => {
             "no data is affected; run `stripeline fsck --recount`"
         }
         _ if !report.awaited_servers.is_empty() => {
             "start or remove the servers that are awaited, and check again"
         }
-        _ if report.problems.iter().any(|problem| matches!(problem, fsck::Problem::Suspect { .. })) => {
+        _ if problems.iter().any(|problem| matches!(problem, Problem::Suspect { .. })) => {
             "write again or delete the files that may have lost a write, or run `stripeline accept-losses` to read what is \
              left of them"
         }
@@ -181,11 +198,19 @@ fn advice(report: &Report) -> String {
             "bring back any server or disk that is missing and check again, or else copy those files in from elsewhere"
         }
         _ => "bring back the servers that did not answer, and check again",
-    };
-    let trash = if report.trashed_files > 0 {
-        "; `stripeline trash empty` deletes files that are in the trash"
-    } else {
-        ""
-    };
-    format!("found {} problems; {remedy}{trash}", report.problems.len())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_lost_claim_calls_for_a_rerun_and_only_other_losses_for_a_server() {
+        let mut report = Report::default();
+        report.problems.push(Problem::Unwritten { path: "/a".into(), range: 0..1 });
+        assert!(advice(&report).contains("run its job again") && !advice(&report).contains("bring back"));
+        report.problems.push(Problem::Lost { path: "/b".into(), range: 0..1 });
+        assert!(advice(&report).contains("run its job again") && advice(&report).contains("bring back"));
+    }
 }
