@@ -69,13 +69,13 @@ class Cluster:
             places += [f"--domain={self.domains[daemon]}"] if daemon in self.domains else []
             self._spawn(daemon, BINARY, role, *places, "--threads=1", *self._flags)
 
-    def mount(self, name: str, deadline: int = 60, in_container: bool = False) -> Path:
+    def mount(self, name: str, deadline: int = 60, in_container: bool = False, writes_behind: bool = WRITE_BEHIND) -> Path:
         """A mount in a container has a process namespace of its own, so it cannot see its callers."""
         point = SCRATCH / name
         point.mkdir()
         container = ["unshare", "--pid", "--fork", "--kill-child"] if in_container else []
         flags = [f"--deadline={deadline}s", "--keep-page-limit", "--threads=2"]
-        flags += [] if WRITE_BEHIND else ["--synchronous"]
+        flags += [] if writes_behind else ["--synchronous"]
         self._spawn(name, *container, BINARY, "mount", point, *flags)
         wait_until(f"the mount {name}", lambda: os.path.ismount(point))
         return point
