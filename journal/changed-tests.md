@@ -504,3 +504,13 @@ For three of them we ran the model before and after that commit. No configuratio
 |---|---|
 | `without-knowing-sources`, `-staging-empty`, `-counting-keepers`, `-settling-narrow` | They also leave out the seals, and fail S7 again. Three new `unsealed-*` configurations show that S7 holds without the seals alone. |
 | `without-clearing` | **Weaker:** it now must pass, and its rule counts as margin. Without the seals S4 fails whether or not the rule is on, so no pair shows that the rule is needed. |
+
+## Quotas and full disks under write-behind
+
+| Test | Change |
+|---|---|
+| CT11's scene, which had passed idly | Both jobs now stream on a mount that writes behind. The scene gives no verdict unless the old run has lost buffered bytes, so it may be played up to eight times. The other job's bytes must also read back. |
+| `a_disk_that_is_nearly_full_grants_no_claim_…` | It has moved to `streams/full_disks.rs`, with the same demands. |
+| The model `claims/room.cc` | It had a margin that was never built. It now has the [promises](promised-room.md) that were, with the same property. |
+
+`write_behind_limits.rs` is new. It meets a quota, an outage and slow servers on default mounts, and counts records to prove that writes were buffered.

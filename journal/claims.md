@@ -86,9 +86,9 @@ We first wanted every `fsync` to fail on a loss. A writer's cannot: in a rerun, 
 
 ### Room
 
-Members of the core count open claims as used room (`room-without-reserving`). The other seats never hear of a claim, so they keep a margin that only flushes may use (`room-without-margin`),
-and a holder stops claiming when one of them has only that left (`room-without-heeding`). **This is not exact.** It holds while the margin is at least all the claims that can be open on a seat (`room-small-margin`).
-Sending claims to every seat would make it exact, at 20 messages for 9 at 16+4.
+The first design had members of the core count open claims as used room. The other seats never hear of a claim, so they were to keep a margin that only flushes may use,
+and a holder was to stop claiming when one of them had only that left. That is not exact: it holds while the margin is at least all the claims that can be open on a seat.
+Only the core's check was ever built. [Promises of room](promised-room.md) have replaced both it and that model.
 
 ## A rerun over lost claims
 

@@ -58,3 +58,24 @@ and 113 against 118 new files a second, while single runs differed by a factor o
 
 `stripeline-sim --quotas` fills a quota from three nodes during each storm. It demands that no write is refused early, that every synced byte
 is read back, that the counters end exact, and that the whole quota can be used again after a delete. A staged scene also bounds the overshoot while a server and the leader die.
+
+## Under write-behind
+
+[Independent testing](testing-kept-streams.md#what-was-found), by a model, saw one stream get `EDQUOT` after 3.3 MiB of 20, and another store 23.9. A listing took the bytes of open claims for data, as a copier needs. That can explain both.
+
+- The service charged a file for its claims. A mount ends its streams before it asks for an exact figure, but a release is complete at a quorum, and the union of the lists has any member's claim. Other nodes' forecasts were charged too.
+- A write into claimed bytes was taken for an overwrite, and so was free.
+
+Both were staged on simulated machines. On real processes, 13 tries of the old build showed neither, so the link to those two sightings is by reasoning.
+
+A listing for a quota now leaves claims out. Before a write is refused, other nodes' claims on its bytes are recalled, so an overwrite of buffered bytes is still free.
+A file at rest is still charged for its claims, because its ceiling must cover lost ones. So just after its close, a file with gaps can be overcharged until a slow member has heard of the releases.
+
+That alone made several writers worse, because claims had warned other nodes ahead of time. So nothing is written behind in the last 256 MiB of a quota, and a smaller quota has only synchronous writes.
+These are the MiB that four mounts stored under a limit of 100, on a busy machine. The first row is a release build, and the others are debug builds.
+
+| | Calls of 1 MiB | Calls of 64 KiB |
+|---|---|---|
+| Claims are charged | 133, 112, 112 | 110, 105 |
+| They are not | 187, 203, 183 | 130, 159 |
+| And the last 256 MiB are written through | 113, 111, 115 | 101, 101 |

@@ -16,6 +16,8 @@ No read gave stale or foreign bytes, and no synced byte was lost.
 | A write that waits for full disks until the deadline gives `EIO`. The manual says `ENOSPC`, as `fsync` does. | Keep three of seven disks full beside four streams. |
 | After a lost claim, `fsck` ends by advising to bring back a server or disk. Its lines about each file are right. | Kill a mount under a stream. |
 
+All four have since been dealt with: see [quotas](quotas.md#under-write-behind) and [promised room](promised-room.md).
+
 Synchronous mounts stopped at 19.6 to 19.9 MiB every time. Every write that a quota had accepted read back, where that was checked.
 
 ## The earlier findings

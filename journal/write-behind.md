@@ -86,7 +86,7 @@ So both stay until a write or a cut covers them: two rows for each chunk that a 
 ## What is missing
 
 - **A reader waits 4 s for each lost claim** that it meets first, however long ago the holder died. Only a rerun waits just once.
-- **Room** is checked only by the core, which wants four times what its open claims could take. A flush gets no headroom.
+- **Room** was checked only by the core, and a flush got no headroom. Every seat now [promises](promised-room.md) it.
 - **A frozen machine** hears only of the highest [pending write](claims-in-use.md#a-thaw-beneath-a-pending-change) over each flush.
 - **A rerun that reads first with no lock** gets `EIO`. Overwrites take two rounds as before.
 - **Beyond its first 64 runs on each node, a rerun releases only lost bytes that directly follow a write of its own.** So a process that would write directly goes through its mount, if the file has such claims.

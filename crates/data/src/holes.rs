@@ -6,12 +6,12 @@ use std::ops::Range;
 use layout::{Layout, MAX_FILE_SIZE, Width};
 use parking_lot::Mutex;
 use protocol::allocation::HOLE_BLOCK;
-use protocol::extents::{DataMap, ListData, Listed};
+use protocol::extents::{DataMap, ListData, Listed, OpenClaims};
 use protocol::quorum::Doubt;
 use protocol::{At, FileId, Generation, Group, GroupId, Seat};
 
 use crate::fan_out::Question;
-use crate::{File, Result, Servers};
+use crate::{Error, File, Result, Servers};
 use link::peer::READER;
 
 /// A search begins with this many rows of one chunk, where it usually ends. Each further step takes [`GROWTH`] times as many of both.
@@ -42,6 +42,7 @@ pub struct Allocated {
 struct WhereIsData<'a> {
     items: &'a [(GroupId, FileId, Range<u64>)],
     rows: u32,
+    claims: OpenClaims,
     found: Mutex<BTreeMap<(GroupId, FileId), (DataMap, Width)>>,
 }
 
@@ -55,7 +56,7 @@ impl Question for WhereIsData<'_> {
 
     fn call(&self, items: &[(usize, At)]) -> ListData {
         let items = items.iter().map(|&(item, at)| (at, self.items[item].1, self.items[item].2.clone()));
-        ListData { items: items.collect(), rows: self.rows }
+        ListData { items: items.collect(), rows: self.rows, claims: self.claims }
     }
 
     fn judge(&self, group: &Group, answers: &[(Seat, &Listed)]) -> std::result::Result<(), Doubt> {
@@ -78,7 +79,7 @@ impl File {
             hole += HOLE_BLOCK;
         }
         while next < range.end {
-            let map = self.data_map(next..range.end, step).await?;
+            let map = self.data_map(next..range.end, OpenClaims::AreData, step).await?;
             for data in &map.data {
                 match sought {
                     Sought::Data => {
@@ -98,19 +99,35 @@ impl File {
         Ok(range.end)
     }
 
-    /// How many bytes of a range are data on the servers.
-    pub async fn allocated_in(&self, mut range: Range<u64>) -> Result<u64> {
+    /// How many bytes of a range are data on the servers, or are claimed.
+    pub async fn allocated_in(&self, range: Range<u64>) -> Result<u64> {
+        self.count_in(range, OpenClaims::AreData).await
+    }
+
+    /// How many bytes of a range have been written. Nodes that have claimed any of the others must first store what they have.
+    pub async fn written_in(&self, range: Range<u64>) -> Result<u64> {
+        let stored = self.count_in(range.clone(), OpenClaims::AreHoles).await?;
+        if stored == range.end - range.start || self.allocated_in(range.clone()).await? <= stored {
+            return Ok(stored);
+        }
+        match self.close_claims_in(range.clone()).await {
+            Ok(()) | Err(Error::ClaimLost(_)) => self.count_in(range, OpenClaims::AreHoles).await,
+            Err(error) => Err(error),
+        }
+    }
+
+    async fn count_in(&self, mut range: Range<u64>, claims: OpenClaims) -> Result<u64> {
         let (mut bytes, mut step) = (0, 1);
         range.end = range.end.min(MAX_FILE_SIZE);
         while !range.is_empty() {
-            let map = self.data_map(range.clone(), step).await?;
+            let map = self.data_map(range.clone(), claims, step).await?;
             (bytes, range.start, step) = (bytes + map.bytes(), map.end, step + 1);
         }
         Ok(bytes)
     }
 
     /// The map of the first part of a range, from only the groups of that part. Later steps take longer parts.
-    async fn data_map(&self, range: Range<u64>, step: u32) -> Result<DataMap> {
+    async fn data_map(&self, range: Range<u64>, claims: OpenClaims, step: u32) -> Result<DataMap> {
         let (layout, chunks) = (self.layout(), GROWTH.saturating_pow(step));
         let (groups, end) = match chunks as usize {
             chunks if chunks < layout.groups.len() => {
@@ -122,8 +139,12 @@ impl File {
         };
         let (servers, groups) = (self.servers(), Vec::from_iter(groups));
         let items = Vec::from_iter(groups.iter().map(|&group| (group, self.id(), range.start..end)));
-        let question =
-            WhereIsData { items: &items, rows: FIRST_ROWS.saturating_mul(chunks), found: Mutex::default() };
+        let question = WhereIsData {
+            items: &items,
+            rows: FIRST_ROWS.saturating_mul(chunks),
+            claims,
+            found: Mutex::default(),
+        };
         servers.in_time(READER.scope(self.user(), servers.canvass(&question, &groups))).await?;
         self.check_layout().await?;
         let asked = DataMap::hole_until(end);
@@ -143,6 +164,7 @@ impl Servers {
     pub async fn count_allocated(
         &self,
         files: &BTreeMap<FileId, (Layout, Width)>,
+        claims: OpenClaims,
     ) -> BTreeMap<FileId, Allocated> {
         let mut counts = BTreeMap::from_iter(files.keys().map(|&file| (file, Allocated::default())));
         let mut asked = BTreeSet::new();
@@ -158,7 +180,7 @@ impl Servers {
             Vec::from_iter(files.iter().flat_map(|(&file, (_, width))| more_groups(file, *width)));
         while !agenda.is_empty() {
             let items = agenda.split_off(agenda.len().saturating_sub(COUNTED_AT_ONCE));
-            let question = WhereIsData { items: &items, rows: u32::MAX, found: Mutex::default() };
+            let question = WhereIsData { items: &items, rows: u32::MAX, claims, found: Mutex::default() };
             if let Ok(rosters) =
                 items.iter().map(|(group, ..)| self.roster(*group)).collect::<Result<Vec<_>>>()
             {

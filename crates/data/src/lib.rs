@@ -26,6 +26,7 @@ mod liveness;
 mod merge;
 mod narrow;
 mod priming;
+mod promised_room;
 mod read;
 mod read_ahead;
 mod recalls;

@@ -16,7 +16,7 @@ use crate::Servers;
 use crate::servers::GroupConns;
 
 /// Beyond this, a write's bytes cost more than its messages, however large the file's units are.
-const NARROW_BYTES_MAX: usize = 64 << 10;
+pub(crate) const NARROW_BYTES_MAX: usize = 64 << 10;
 
 /// The kinds of records that a read has met. With neither, the next read asks for both.
 #[derive(Clone, Copy, Debug, Default)]

@@ -203,9 +203,19 @@ impl<'a> Tables<'a> {
     /// Whether the tables may grow in this way. Nothing stops a `put`, so the owner must ask before it adds rows that
     /// nothing else bounds.
     pub fn has_room(&self, growth: Growth) -> bool {
-        growth.fits(self.shared, &self.state) || {
+        self.fits(|| growth.fits(self.shared, &self.state))
+    }
+
+    /// Whether [`Self::append_blob`] would take so many bytes.
+    pub fn has_room_for_blobs(&self, bytes: u64) -> bool {
+        self.fits(|| bytes <= self.shared.usage(&self.state).free)
+    }
+
+    /// The last measurement of the disk is trusted only if it says yes.
+    fn fits(&self, test: impl Fn() -> bool) -> bool {
+        test() || {
             self.shared.directory.measure();
-            growth.fits(self.shared, &self.state)
+            test()
         }
     }
 
@@ -225,12 +235,8 @@ impl<'a> Tables<'a> {
         if bytes.is_empty() {
             return Ok(Blob { at: Position::default(), len: 0 });
         }
-        let fits = || bytes.len() as u64 <= room(self.shared, &self.state);
-        if !fits() {
-            self.shared.directory.measure();
-            if !fits() {
-                return Err(Error::Full);
-            }
+        if !self.fits(|| bytes.len() as u64 <= room(self.shared, &self.state)) {
+            return Err(Error::Full);
         }
         let blob = self.state.filling.push_blob(bytes, self.shared.alignment);
         self.put(BLOBS, &blob.at, &blob.len);

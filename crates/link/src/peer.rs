@@ -92,6 +92,8 @@ pub struct Peer {
     pub call_ended: Notify,
     /// Spaces out the probes of rounds that are stuck.
     pub probe_turns: Turns,
+    /// When it was last asked for a promise that it answered with [`protocol::room::PromiseAnswer::Ample`].
+    pub had_ample_room: Mutex<Option<Instant>>,
     /// Held by the deferred fragment that is next. The others queue for it, oldest first.
     turn: tokio::sync::Mutex<()>,
     /// Bytes of unacknowledged fragments whose writes have returned.
@@ -130,6 +132,7 @@ impl Peer {
             window: Window::default(),
             call_ended: Notify::new(),
             probe_turns: Turns::default(),
+            had_ample_room: Mutex::default(),
             turn: Default::default(),
             trailing: AtomicUsize::new(0),
             cursor: Mutex::default(),
@@ -231,7 +234,9 @@ impl Peer {
 
     /// A stream stops when its claims run out, so the steps of a claim overtake flushed fragments.
     fn link_for(&self, request: &Request) -> &Link {
-        if matches!(request, Request::Reserve(_) | Request::Prime(_)) && self.window.is_busy() {
+        if matches!(request, Request::Reserve(_) | Request::PromiseRoom(_) | Request::Prime(_))
+            && self.window.is_busy()
+        {
             return &self.bypass;
         }
         if matches!(

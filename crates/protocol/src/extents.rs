@@ -22,6 +22,18 @@ pub struct ListData {
     pub items: Vec<(At, FileId, Range<u64>)>,
     /// About how many chunks and records to look at for each. The server has a limit of its own.
     pub rows: u32,
+    /// What to make of the bytes of open claims.
+    pub claims: OpenClaims,
+}
+
+/// Whether a listing takes the bytes of open [claims](crate::claim) for data.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum OpenClaims {
+    /// Their holder may have buffered writes there, so a copier must not skip them.
+    AreData,
+    /// A stream claims tens of MiB that it may never write, and a member that has yet to hear of their release still lists them.
+    /// So a quota counts only what has been flushed.
+    AreHoles,
 }
 
 /// One member's answer to an item of a [`ListData`].

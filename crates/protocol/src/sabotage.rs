@@ -70,7 +70,7 @@ rules! {
     RenameOverClaims,
     /// A rerun leaves the rest of a dead stream that it has rewritten.
     LeaveLostStreams,
-    /// A member grants a claim whose flush it has no room for.
+    /// A server promises a claim room that it does not have.
     ClaimWithoutRoom,
     /// A member holds a flush back under a truncate's bar.
     FlushUnderBar,

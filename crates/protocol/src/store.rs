@@ -16,7 +16,7 @@ use crate::position::{Position, SignedPosition};
 use crate::quiesce::Quiesce;
 use crate::quorum::MemberState;
 use crate::rights::Receipt;
-use crate::room::{AskRoom, Room};
+use crate::room::{AskRoom, PromiseAnswer, PromiseRoom, Room};
 use crate::screening::{Screen, Screened};
 use crate::serving::{PeerList, ProveLease, Vouch};
 pub use crate::size::Extent;
@@ -77,6 +77,7 @@ crate::calls! {
         Recall => bool,
         AskHolder => Option<Written>,
         ListRecords => Vec<Option<Found>>,
+        PromiseRoom => PromiseAnswer,
     }
 }
 

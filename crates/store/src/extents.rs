@@ -23,7 +23,7 @@ impl Server {
             let mut rows = allowed;
             let seen = self.on_file(at, file, |member, shard| {
                 let (map, (width, generation)) =
-                    (shard.data_map(file, range, &mut rows)?, shard.width_and_generation(file)?);
+                    (shard.data_map(file, range, call.claims, &mut rows)?, shard.width_and_generation(file)?);
                 Ok(Ok(Listed { file, standing: member.word(), is_unsure: false, generation, width, map }))
             });
             answers.push(seen.and_then(|seen| seen.value));

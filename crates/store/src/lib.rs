@@ -28,6 +28,7 @@ mod mark_queue;
 mod membership;
 mod narrow_room;
 mod position;
+mod promises;
 mod qos;
 mod quiesced;
 mod record_lists;

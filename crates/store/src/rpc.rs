@@ -328,6 +328,7 @@ impl Server {
             Request::Learn(Learn(group)) => ready(reply(self.learn(group))).boxed(),
             Request::Prime(call) => ready(reply(self.prime(call))).boxed(),
             Request::ProveLease(call) => async move { reply(self.prove_lease(call).await) }.boxed(),
+            Request::PromiseRoom(call) => ready(reply(Ok(self.promise_room(call)))).boxed(),
             Request::AskRoom(call) => ready(reply(Ok(self.room_for(call)))).boxed(),
             Request::Quiesce(call) => ready(reply(self.quiesce(call))).boxed(),
             Request::Vouch(call) => ready(reply(self.serving.lock().vouch(call))).boxed(),

@@ -80,6 +80,8 @@ pub(crate) struct Server {
     /// Wakes the worker that frees what was deleted or cut.
     pub(crate) garbage: Notify,
     pub(crate) burials: crate::workers::Burials,
+    /// Taken after the engine's lock, never before.
+    pub(crate) promises: Mutex<crate::promises::Promises>,
     pub(crate) room_maker: crate::workers::RoomMaker,
     /// Wakes the worker that compacts.
     pub(crate) untidy: Notify,
@@ -139,6 +141,7 @@ impl Server {
             rescuing: Semaphore::new(DECODING),
             garbage: Notify::new(),
             burials: Default::default(),
+            promises: Default::default(),
             room_maker: Default::default(),
             untidy: Notify::new(),
             bloated: Default::default(),

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use cue::Cue;
 use engine::{Growth, Payload, Prefetch};
 use futures::future::OptionFuture;
+use layout::Seat;
 use protocol::position::SignedPosition;
 use protocol::quiesce::Stops;
 use protocol::quorum::{MemberState, takes_offers};
@@ -278,6 +279,18 @@ impl Server {
         Ok(token)
     }
 
+    /// A flush uses up the room that was promised to its claim, and any other record must leave that alone.
+    fn heed_promises(&self, shard: &Shard, header: &Header, seat: Seat) -> Result<(), Refusal> {
+        let (promises, bytes) = (&mut *self.promises.lock(), || header.stripe.sealed_len(seat) as u64);
+        match promises.kept() {
+            0 => {}
+            _ if header.is_under_claim() => promises.redeem(header, bytes()),
+            kept if !shard.tables.has_room_for_blobs(kept + bytes()) => return Err(Refusal::Full),
+            _ => {}
+        }
+        Ok(())
+    }
+
     /// Counts a write that is about to be kept against its user and the disk, and raises the file's `token` to its own. If its
     /// fragment `is_at_hand`, it has been counted already, and been promised its room.
     fn accept_write(
@@ -302,6 +315,9 @@ impl Server {
             if is_at_hand || write.header.is_under_claim() { Growth::Owed } else { Growth::Refusable };
         if write.priority == Priority::Client && !shard.has_room_for(&write.header, growth)? {
             return Err(Refusal::Full.into());
+        }
+        if write.priority == Priority::Client && !is_at_hand {
+            self.heed_promises(shard, &write.header, member.shard_id.seat)?;
         }
         if let Some(carried) = write.token.filter(|&carried| carried > token) {
             shard.note(write.header.file, FileEvent::Fenced(carried))?;

@@ -11,7 +11,7 @@ use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
-use futures::future::{BoxFuture, join_all, ready};
+use futures::future::{BoxFuture, join_all, ready, try_join};
 use futures::{FutureExt, StreamExt};
 use layout::{Piece, Stripe};
 use link::MetaError;
@@ -31,6 +31,7 @@ use super::File;
 use super::filling::Filling;
 use super::thaw::AcceptTimes;
 use crate::flight::{HeldBack, RETRY, Sender};
+use crate::promised_room::PromisedRoom;
 use crate::round::{Attempts, Event, Round, Stop};
 use crate::sending::{Heard, Outcome};
 use crate::servers::GroupConns;
@@ -55,6 +56,7 @@ pub struct Claim {
     header: Header,
     grant: Arc<Grant>,
     watch: Arc<Watch>,
+    room: Arc<PromisedRoom>,
     /// The last number of its band that has been used.
     band: AtomicU32,
     /// How many of its bytes have been neither flushed nor released.
@@ -156,14 +158,22 @@ impl File {
                 self.widen(end).await?;
             }
             self.servers().check_clock(piece.group).await?;
-            let mut attempts = Attempts::default();
-            loop {
-                let roster = self.servers().roster(piece.group)?;
-                match self.reserve_in(&roster, &piece, (stream, forecast), news.clone()).await {
-                    Ok(claim) => return Ok::<_, Error>(claim),
-                    Err(stop) => attempts.after(stop, self.servers(), &roster).await?,
+            let room = Arc::new(PromisedRoom::new(self.servers(), piece.group, self.id(), start));
+            let reserving = async {
+                let mut attempts = Attempts::default();
+                loop {
+                    let roster = self.servers().roster(piece.group)?;
+                    match self
+                        .reserve_in(&roster, &piece, (stream, forecast), (news.clone(), room.clone()))
+                        .await
+                    {
+                        Ok(claim) => return Ok::<_, Error>(claim),
+                        Err(stop) => attempts.after(stop, self.servers(), &roster).await?,
+                    }
                 }
-            }
+            };
+            let (claim, has_room) = try_join(reserving, room.secure(end - start)).await?;
+            Ok(claim.filter(|_| has_room))
         };
         let outcome = timeout(CLAIM_STEP_TIMEOUT, reserving).await.unwrap_or(Err(Error::Unavailable));
         outcome.inspect_err(|error| tracing::debug!(%error, file = %self.id(), start, "no claim")).ok()?
@@ -174,7 +184,7 @@ impl File {
         roster: &Arc<GroupConns>,
         piece: &Piece,
         (stream, forecast): (StreamId, Option<Forecast>),
-        news: Arc<Notify>,
+        (news, room): (Arc<Notify>, Arc<PromisedRoom>),
     ) -> std::result::Result<Option<Claim>, Stop> {
         let (servers, code, start) = (self.servers(), roster.small_code(), piece.range.start);
         let stripe = Stripe { code, chunk: piece.chunk, range: start..start, salt: 0 };
@@ -245,7 +255,7 @@ impl File {
         );
         grant.version.get_or_init(|| header.version);
         let (file, roster, band, open) = (self.clone(), roster.clone(), 0.into(), 0.into());
-        Ok(Some(Claim { file, roster, header, grant, watch, band, open }))
+        Ok(Some(Claim { file, roster, header, grant, watch, room, band, open }))
     }
 
     fn claim_header(
@@ -464,6 +474,12 @@ impl Claim {
     pub fn keep_right(&self) {
         let since = self.file.servers().host().uptime().saturating_sub(PROLONG_AFTER);
         self.grant.sessions.lock().iter().for_each(|term| term.prolong_unless_since(since));
+    }
+
+    /// Call it every [`protocol::room::PROMISE_RENEWAL`]. If it returns false, the claim must take no more writes.
+    pub async fn renew_room(&self) -> bool {
+        let renewal = timeout(CLAIM_STEP_TIMEOUT, self.room.secure(self.open.load(SeqCst)));
+        matches!(renewal.await, Ok(Ok(true)))
     }
 
     /// Call it now and then for writes that stay in memory, so that a later [freeze](super::thaw) does not cast doubt on them.

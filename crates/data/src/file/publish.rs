@@ -1,9 +1,11 @@
 //! Before a file is published, by a rename or a reader's `fsync`, every node's claims on it must be closed.
 
+use std::ops::Range;
+
 use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use protocol::size::Reach;
-use protocol::{GroupId, Header};
+use protocol::{GroupId, Header, overlap};
 
 use super::{File, PIPELINE, Route};
 use crate::Result;
@@ -14,10 +16,16 @@ use link::peer::READER;
 impl File {
     /// Returns once every write that had returned on any node is stored. Fails if a claim is lost.
     pub async fn close_claims(&self) -> Result<()> {
-        let claims = self.open_claims().await?;
+        self.close_claims_in(0..u64::MAX).await
+    }
+
+    /// The same for the claims that overlap a range.
+    pub(crate) async fn close_claims_in(&self, range: Range<u64>) -> Result<()> {
+        let mut claims = self.open_claims().await?;
+        claims.retain(|(_, claim)| overlap(&claim.in_file(), &range).is_some());
         join_all(claims.iter().map(|(group, claim)| self.servers().recall(*group, claim))).await;
         // A member may only have missed a mark or a release. A read can tell, and waits for the holder.
-        let read = |range: std::ops::Range<u64>| async move {
+        let read = |range: Range<u64>| async move {
             let piece = self.layout().pieces(range.clone()).next().expect("a claim has bytes");
             let options =
                 ReadOptions { skips_bytes: true, needs_complete_releases: true, ..ReadOptions::default() };

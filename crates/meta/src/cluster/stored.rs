@@ -9,6 +9,7 @@ use data::Allocated;
 use futures::future::join_all;
 use futures::{StreamExt, stream};
 use layout::{Layout, MAX_FILE_SIZE, Width};
+use protocol::extents::OpenClaims;
 use protocol::quorum::MemberState;
 use protocol::store::CountStored;
 use protocol::{FileId, Group, GroupId};
@@ -28,11 +29,12 @@ impl Service {
     pub async fn count_allocated(
         &self,
         files: &BTreeMap<FileId, (Layout, Width)>,
+        claims: OpenClaims,
     ) -> Result<BTreeMap<FileId, Allocated>, NotLeader> {
         let groups =
             BTreeSet::from_iter(files.values().flat_map(|(layout, _)| layout.groups.iter().copied()));
         self.learn_groups(&Vec::from_iter(groups))?;
-        Ok(self.servers.count_allocated(files).await)
+        Ok(self.servers.count_allocated(files, claims).await)
     }
 
     /// The same by the word of one member of each group, which may lack the latest writes. A file is left out if a group is silent.

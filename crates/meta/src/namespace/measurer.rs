@@ -4,7 +4,7 @@
 //! |---|---|---|---|
 //! | In doubt, with no writer | Within a second | A read quorum of each group lists its data | The charge and the ceiling |
 //! | With a writer | Once a minute | One member of each group adds up its chunks' summaries | The charge |
-//! | Written under a quota | When a client asks | A read quorum, because summaries lack the latest writes | The charge |
+//! | Written under a quota | When a client asks | A read quorum, because summaries lack the latest writes. Open claims do not count. | The charge |
 //!
 //! With no such file it sends and commits nothing.
 
@@ -13,6 +13,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use engine::Tables;
+use protocol::extents::OpenClaims;
 use protocol::namespace::Answer;
 use protocol::{FileId, wire};
 use tokio::time::{Instant, sleep};
@@ -152,8 +153,13 @@ impl Measurer {
             return Ok(());
         }
         let place = |order: &Order| (order.file, (order.layout.clone(), order.width));
-        let by_quorum = orders.iter().filter(|order| needs_quorum(order)).map(place).collect();
-        let counts = self.cluster.count_allocated(&by_quorum).await?;
+        let mut counts = BTreeMap::new();
+        // The claims of a file at rest are lost ones. Its ceiling must cover those, or a copier would take them for holes.
+        for (is_at_rest, claims) in [(true, OpenClaims::AreData), (false, OpenClaims::AreHoles)] {
+            let by_quorum =
+                orders.iter().filter(|order| order.is_at_rest == is_at_rest && needs_quorum(order));
+            counts.extend(self.cluster.count_allocated(&by_quorum.map(place).collect(), claims).await?);
+        }
         let others = orders.iter().filter(|order| !counts.contains_key(&order.file)).map(place).collect();
         let estimates = self.cluster.estimate_allocated(&others).await?;
 

@@ -51,10 +51,6 @@ impl ClaimWatches {
             .filter(move |(.., claimed)| overlap(claimed, &range).is_some())
     }
 
-    pub(super) fn len(&self) -> usize {
-        self.by_session.len()
-    }
-
     pub(super) fn files(&self) -> impl Iterator<Item = FileId> {
         self.by_start.keys().map(|&(file, ..)| file)
     }
@@ -81,6 +77,6 @@ mod tests {
         watches.remove(HolderId(2), watch(3));
         assert_eq!(found(&watches, 0..u64::MAX), [2, 1]);
         watches.remove_session(HolderId(1));
-        assert_eq!((found(&watches, 0..u64::MAX), watches.len()), (vec![], 0));
+        assert_eq!((found(&watches, 0..u64::MAX), watches.by_session.len()), (vec![], 0));
     }
 }

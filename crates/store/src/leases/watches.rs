@@ -326,11 +326,6 @@ impl Watches {
         has_holder
     }
 
-    /// No more claims than this are open through this server.
-    pub(crate) fn claims_max(&self) -> usize {
-        self.claims.len()
-    }
-
     /// Every file that is watched.
     pub(crate) fn files(&self) -> std::collections::BTreeSet<FileId> {
         self.watches.keys().map(|(watch, _)| watch.file).chain(self.claims.files()).collect()

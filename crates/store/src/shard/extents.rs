@@ -6,9 +6,9 @@
 use std::ops::Range;
 
 use layout::{MAX_CHUNK, Width};
-use protocol::extents::DataMap;
+use protocol::extents::{DataMap, OpenClaims};
 use protocol::resolve::Releases;
-use protocol::{FileId, Generation, overlap};
+use protocol::{FileId, Generation, Header, overlap};
 
 use super::records::Scan;
 use super::schema::{CHUNKS, CUTS, ChunkKey, Summary, TRIMS, UNWRITTEN, object_key};
@@ -22,7 +22,13 @@ const HIDDEN_SHARE: u64 = 8;
 
 impl Shard<'_, '_> {
     /// The data in a range. It stops early once it has used up `rows`, but always gets beyond the range's start.
-    pub(crate) fn data_map(&self, file: FileId, range: Range<u64>, rows: &mut usize) -> Result<DataMap> {
+    pub(crate) fn data_map(
+        &self,
+        file: FileId,
+        range: Range<u64>,
+        claims: OpenClaims,
+        rows: &mut usize,
+    ) -> Result<DataMap> {
         let (object, mut map) = (object_key(self.shard_id, file), DataMap::hole_until(range.end));
         // With no spare seats, every witness set lies in the core.
         if self.code.is_some_and(|code| code.spares() == 0 && !code.core().has_seat(self.shard_id.seat)) {
@@ -39,7 +45,7 @@ impl Shard<'_, '_> {
             let Some(part) = overlap(&bounds, &within_chunk(chunk, &range)) else { continue };
             map.is_provisional |= summary.unmarked() > 0;
             if !self.is_worth_reading(key, &summary)?
-                || !self.add_records(key, &summary, &part, rows, &mut map)?
+                || !self.add_records(key, &summary, &part, claims, rows, &mut map)?
             {
                 map.data.push(in_file(chunk, part));
                 // The summary still counts the records that a cut covers.
@@ -106,6 +112,7 @@ impl Shard<'_, '_> {
         key @ (_, chunk): ChunkKey,
         summary: &Summary,
         part: &Range<u32>,
+        claims: OpenClaims,
         rows: &mut usize,
         map: &mut DataMap,
     ) -> Result<bool> {
@@ -123,7 +130,8 @@ impl Shard<'_, '_> {
             map.end = chunk + u64::from(end);
         }
         let releases = Releases::from_iter(entries.iter().map(|entry| &entry.header));
-        for header in entries.iter().map(|entry| &entry.header) {
+        let counts = |header: &&Header| claims == OpenClaims::AreData || header.claim_terms().is_none();
+        for header in entries.iter().map(|entry| &entry.header).filter(counts) {
             for range in releases.occupied_by(header).iter().filter_map(|range| overlap(range, part)) {
                 map.data.push(in_file(chunk, self.uncut(key, range, header.version.generation)?));
                 // A claim's bytes may be buffered, so they count as data until they are released.

@@ -6,6 +6,7 @@ use std::ops::Range;
 
 use engine::Blob;
 use layout::{MAX_CHUNK, MAX_FILE_SIZE};
+use protocol::extents::OpenClaims;
 use protocol::quorum::MemberState;
 use protocol::size::{Outline, Reach};
 use protocol::store::{Answer, Chunks, Extent, Found, Frontier, Lookup, RecordColumns, Refusal};
@@ -141,7 +142,8 @@ impl Shard<'_, '_> {
         if room.lists_open_claims {
             claims = self.only_open(claims)?;
         }
-        let data = (room.map_rows > 0).then(|| self.data_map(file, 0..MAX_FILE_SIZE, &mut room.map_rows));
+        let data = (room.map_rows > 0)
+            .then(|| self.data_map(file, 0..MAX_FILE_SIZE, OpenClaims::AreData, &mut room.map_rows));
         let data = data.transpose()?.filter(|map| map.end == MAX_FILE_SIZE);
         Ok(Ok(Extent { standing, is_unsure: false, outline, beyond, claims, is_barred, data }))
     }

@@ -10,7 +10,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use engine::Growth;
 use parking_lot::Mutex;
 use protocol::namespace::trash::{ShrinkTrash, TrashId};
-use protocol::room::{AskRoom, GetDeletions, Room};
+use protocol::room::{AskRoom, GetDeletions, PROMISE_RENEWAL, PROMISE_TERM, Room};
 use protocol::{Sabotage, sabotaged};
 use tokio::sync::Notify;
 use tokio::time::{Duration, Instant, sleep, timeout};
@@ -41,12 +41,16 @@ impl Server {
         // No fragment is longer. A guest could otherwise keep a server that has room making passes.
         let bytes = bytes.min(2 * u64::from(layout::MAX_CHUNK));
         let has_freed_all = self.room_maker.freed_as_of.lock().is_some_and(|began| began.elapsed() <= waited);
-        if self.fits(bytes) {
+        let promised = self.promises.lock().kept();
+        if self.fits(bytes + promised) {
             Room::Enough
+        } else if has_freed_all && waited < PROMISE_TERM + PROMISE_RENEWAL && self.fits(bytes) {
+            // The room may be kept for bytes that no stream will write.
+            Room::Freeing
         } else if has_freed_all {
             Room::Full
         } else {
-            self.room_maker.longest_wanted.fetch_max(bytes, Relaxed);
+            self.room_maker.longest_wanted.fetch_max(bytes + promised, Relaxed);
             self.room_maker.wanted.notify_one();
             Room::Freeing
         }

@@ -50,6 +50,7 @@ mod usage;
 mod walks;
 mod watchdog;
 mod write_behind;
+mod write_behind_limits;
 mod writers;
 
 use std::fs::{self, File};

@@ -30,6 +30,9 @@ const FIGURE_TIMEOUT: Duration = Duration::from_secs(3);
 const FREEING_PAUSE_MIN: Duration = Duration::from_millis(5);
 /// The longest pause of a write that waits for others to land.
 const LANDING_PAUSE_MAX: Duration = Duration::from_millis(100);
+/// With less headroom than this, nothing is written behind. Other nodes' figures lack buffered bytes, so four nodes' streams stored
+/// twice a limit of 100 MiB. If the file's chunks are tiny, as in the simulator, 64 of them are enough.
+const BUFFERING_HEADROOM_MIN: u64 = 256 << 20;
 
 #[derive(Default)]
 pub(super) struct Quotas {
@@ -159,11 +162,18 @@ impl Handle {
         }
     }
 
+    /// Whether one of the file's accounts has too little room left for its writes to be written behind.
+    pub(super) fn is_near_quota(&self) -> bool {
+        let quotas = &self.0.watch.session.quotas;
+        let least = || BUFFERING_HEADROOM_MIN.min(64 * self.layout().chunk_at(0).end);
+        quotas.are_in_use.load(Relaxed) && quotas.ledgers.lock().figure(self.id()).bytes < least()
+    }
+
     /// How many bytes of a write would land in holes, or beyond the end.
     pub async fn holes_in(&self, offset: Option<u64>, bytes: u64) -> Result<u64> {
         let Some(offset) = offset else { return Ok(bytes) };
         self.0.watch.buffer.drain().await?;
-        Ok(bytes.saturating_sub(self.file().allocated_in(offset..offset.saturating_add(bytes)).await?))
+        Ok(bytes.saturating_sub(self.file().written_in(offset..offset.saturating_add(bytes)).await?))
     }
 }
 

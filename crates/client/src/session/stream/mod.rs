@@ -59,7 +59,7 @@ use protocol::{Sabotage, sabotaged};
 use tokio::time::timeout;
 
 use super::Handle;
-use crate::{Buffering, Result};
+use crate::{Buffering, Error, Result};
 pub(super) use rewritten::Rewritten;
 use rooms::Writer;
 pub(super) use state::WaitingWrites;
@@ -149,7 +149,12 @@ impl Handle {
             }
             Ok(false)
         };
-        Box::pin(self.servers().in_time(offers)).await
+        // Like a sync, a write that waits for a stream learns at once that its servers are full.
+        tokio::select! {
+            biased;
+            outcome = Box::pin(self.servers().in_time(offers)) => outcome,
+            () = self.file().no_room().notified() => Err(Error::Full),
+        }
     }
 
     /// A wait until the stream that has come to this offset has room for another write. `None` if it has that now.
@@ -168,7 +173,12 @@ impl Handle {
         let watch = &self.0.watch;
         watch.buffer.check(watch.opened)?;
         let fits = (1..=WRITE_MAX).contains(&length) && offset <= layout::MAX_FILE_SIZE - length as u64;
-        if !fits || !self.writes_behind() || watch.buffer.is_spoilt() || self.has_suspect_end() {
+        if !fits
+            || !self.writes_behind()
+            || self.is_near_quota()
+            || watch.buffer.is_spoilt()
+            || self.has_suspect_end()
+        {
             return Ok(None);
         }
         // The claim orders the flush before whatever the lock's next holder does, so the change ends with the call.

@@ -14,6 +14,7 @@ use futures::future::{BoxFuture, OptionFuture, join_all};
 use futures::stream::FuturesUnordered;
 use layout::{Layout, MAX_FILE_SIZE};
 use protocol::claim::{CHUNKS_AHEAD_MAX, StreamId};
+use protocol::room::{PROMISE_RENEWAL, PROMISE_TERM};
 use protocol::{Sabotage, sabotaged};
 use tokio::time::{Instant, sleep};
 
@@ -28,6 +29,10 @@ const IDLE_MAX: Duration = Duration::from_secs(2);
 const RECORD_AGE_MAX: Duration = Duration::from_secs(5);
 /// How often those two are checked.
 const TICK: Duration = Duration::from_millis(500);
+// A claim that the frontier has passed is no longer renewed, so its last promise must outlast its bytes in memory.
+const _: () = assert!(
+    PROMISE_RENEWAL.as_millis() + RECORD_AGE_MAX.as_millis() + TICK.as_millis() < PROMISE_TERM.as_millis()
+);
 
 impl State {
     /// Where the claims that it should ask for now begin. It claims twice as far ahead as it has come, but no further than its backlog
@@ -52,6 +57,7 @@ impl Stream {
     pub(super) async fn run(self: Arc<Self>, handle: Handle) {
         let (mut storing, mut reserving) = (FuturesUnordered::<BoxFuture<bool>>::new(), None);
         let (id, mut tick) = (StreamId(handle.0.watch.session.host.random()), pin!(sleep(TICK)));
+        let mut room_lost = Box::pin(self.keep_room());
         loop {
             {
                 let state = &mut *self.state.lock();
@@ -86,6 +92,7 @@ impl Stream {
                 }
                 () = self.news.notified() => continue,
                 () = handle.file().no_room().notified() => break,
+                () = &mut room_lost => break,
                 () = &mut tick => {
                     tick.as_mut().reset(Instant::now() + TICK);
                     let is_idle = || self.state.lock().last_offer.elapsed() >= IDLE_MAX;
@@ -106,7 +113,7 @@ impl Stream {
             }
             self.progress.notify_waiters();
         }
-        drop(reserving);
+        drop((reserving, room_lost));
         // A claim that is still on its way is finished, because a record on only some members would need a settler. Its release
         // cannot wait for that: a member may be waiting for a watcher, who is waiting for the release.
         futures::join!(storing.count(), self.release(&handle));
@@ -119,6 +126,17 @@ impl Stream {
         drop(handle);
         self.state.lock().phase = Phase::Ended;
         self.progress.notify_waiters();
+    }
+
+    /// Renews the [promises of room](protocol::room) for its claims, and returns once that has failed.
+    async fn keep_room(&self) {
+        loop {
+            sleep(PROMISE_RENEWAL).await;
+            let claims = self.state.lock().claims.clone();
+            if join_all(claims.iter().map(|claim| claim.renew_room())).await.contains(&false) {
+                return;
+            }
+        }
     }
 
     /// Reserves chunks from these offsets on, all at once. Returns the claims up to the first gap, and whether there was one.

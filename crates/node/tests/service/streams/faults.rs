@@ -26,9 +26,19 @@ pub(super) async fn cut_off<T>(site: &Site, name: &str, work: impl Future<Output
 
 /// No storage server has room for a flush while `work` runs. The holder is paused until they have noticed that.
 pub(super) async fn with_full_disks<T>(site: &Site, holder: &str, work: impl Future<Output = T>) -> T {
+    with_bytes_free(site, holder, 400 << 10, work).await
+}
+
+/// The same, with so many bytes left of each server's reserve.
+pub(super) async fn with_bytes_free<T>(
+    site: &Site,
+    holder: &str,
+    free: u64,
+    work: impl Future<Output = T>,
+) -> T {
     let servers = site.nodes.keys().filter(|name| name.starts_with('s')).map(|name| site.world.node(name));
     site.world.node(holder).pause();
-    servers.clone().for_each(|server| server.set_capacity(server.used() + (400 << 10)));
+    servers.clone().for_each(|server| server.set_capacity(server.used() + free));
     sleep(seconds(10)).await;
     site.world.node(holder).resume();
     let outcome = work.await;

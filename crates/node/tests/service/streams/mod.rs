@@ -5,6 +5,8 @@ mod appends;
 mod faults;
 mod flow;
 mod freezes;
+mod full_disks;
+mod quotas;
 mod random;
 mod reruns;
 mod rewrites;
@@ -349,29 +351,5 @@ fn a_rename_stores_the_buffered_bytes_first() {
             );
             site.world.node("holder").resume();
         }
-    });
-}
-
-#[test]
-fn a_disk_that_is_nearly_full_grants_no_claim_so_the_write_fails_and_not_the_sync() {
-    scenario(async |site| {
-        start(site, "2+2").await;
-        let file = open(&site.client_with("holder", write_behind()).await).await;
-        for server in (0..5).map(|server| site.world.node(&format!("s{server}"))) {
-            server.set_capacity(server.used() + 24 * MIB);
-        }
-        sleep(seconds(30)).await;
-        let (mut end, mut buffered) = (0, 0);
-        let error = loop {
-            buffered += u64::from(file.has_stream_at(end));
-            match file.write(end, &pattern(0, end..end + MIB)).await {
-                Ok(()) => end += MIB,
-                Err(error) => break error,
-            }
-        };
-        assert!(matches!(error, client::Error::Full), "{error}");
-        assert!(buffered > 0);
-        file.sync().await.unwrap();
-        assert_same(&file.read(0, end as usize).await.unwrap(), &pattern(0, 0..end));
     });
 }
