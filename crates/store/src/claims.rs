@@ -1,11 +1,17 @@
 //! The first round of a [claim](protocol::claim). The claim's record then comes as any other write does.
 
 use protocol::At;
+use protocol::room::{PromiseAnswer, PromiseRoom};
 use protocol::store::{Answer, Kept, Refusal, Reserve, Vacancy};
 
 use crate::server::Server;
 
 impl Server {
+    pub(crate) fn promise_room(&self, call: PromiseRoom) -> PromiseAnswer {
+        let space = self.engine.space();
+        self.promises.lock().answer(call, space)
+    }
+
     /// The answer waits for no disk, because a restart ends the watch, and the record is checked for vacancy again.
     pub(crate) fn reserve(&self, Reserve { group, header, watch, is_stored }: Reserve) -> Answer<Vacancy> {
         if header.claim_terms().is_none() {

@@ -7,8 +7,6 @@ use protocol::room::{PROMISE_TERM, PromiseAnswer, PromiseId, PromiseRoom};
 use protocol::{Header, Sabotage, sabotaged};
 use tokio::time::Instant;
 
-use crate::server::Server;
-
 /// A disk has ample room with this many bytes free, and this part of its size. Either takes longer to fill than a holder takes to ask again.
 const AMPLE_BYTES: u64 = 8 << 30;
 const AMPLE_PART: u64 = 32;
@@ -49,6 +47,14 @@ impl Promises {
         }
     }
 
+    pub(crate) fn answer(&mut self, call: PromiseRoom, space: engine::Usage) -> PromiseAnswer {
+        let is_ample = space.free >= AMPLE_BYTES.max(space.total / AMPLE_PART);
+        if is_ample && call.bytes > 0 || sabotaged(Sabotage::ClaimWithoutRoom) {
+            return PromiseAnswer::Ample;
+        }
+        self.give(call, space.free)
+    }
+
     /// Half of the `free` room stays unpromised, so that promises which are never used hold up no other write.
     fn give(&mut self, PromiseRoom { id, bytes }: PromiseRoom, free: u64) -> PromiseAnswer {
         let (kept, bytes) = (self.kept(), u64::from(bytes));
@@ -62,16 +68,5 @@ impl Promises {
         }
         self.total = self.total - earlier + bytes;
         PromiseAnswer::Given
-    }
-}
-
-impl Server {
-    pub(crate) fn promise_room(&self, call: PromiseRoom) -> PromiseAnswer {
-        let space = self.engine.space();
-        let is_ample = space.free >= AMPLE_BYTES.max(space.total / AMPLE_PART);
-        if is_ample && call.bytes > 0 || sabotaged(Sabotage::ClaimWithoutRoom) {
-            return PromiseAnswer::Ample;
-        }
-        self.promises.lock().give(call, space.free)
     }
 }

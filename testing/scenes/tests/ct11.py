@@ -64,7 +64,11 @@ here.mkdir()
 old, other = start(here, 7, 0), start(here, 8, 0)
 assert old(f"stream({OLD_PART})") and other(f"stream({OTHER_PART})")
 if not CONTROL:
+    # A mount that hears of the fence in time stores the old run's bytes first.
+    cluster.pause("here")
     assert start(there, 7, 1)("os.pwrite(f, b'new', 0); os.fsync(f)")
+    cluster.resume("here")
+    assert old("thread.join(60)")
 is_old_saved = has_part(there / "file", OLD_PART)
 is_saved = other("assert stop(); os.pwrite(f, b'x', end); os.fsync(f)") and has_part(there / "file", OTHER_PART)
 if is_saved and is_old_saved and not CONTROL:
