@@ -88,6 +88,9 @@ The simulator met that twice in 4,000 seeds (1000406 and 1003159), each time aft
 The new sessions give no right to buffer and confirm no write, so no rule of the models changes. There a reader's recall is only a hint.
 The price: while a holder lives and cannot flush, readers of its bytes wait up to their deadline, and no longer fail after 4 s.
 
+Seed 1008792 then showed a second way to the same error. A read had met a claim and recalled it. The holder's flush was complete, and the servers lost power before it was marked.
+The read passed over that undecided flush as a write that had begun after it, so it still found the claim open, and now with no holder. A read now waits for the flushes of each claim that it first met. `attempts.cc` has no claims, so only a unit test stages this.
+
 ## The holder forgets its own losses
 
 A failed flush used to go into the list of lost ranges that [permits](permits.md) need. Independent testing cut a node off, reran its job elsewhere and brought the node back: it could not read the sound file, and would not have until someone emptied it.

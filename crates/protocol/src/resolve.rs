@@ -8,7 +8,7 @@ use layout::{Code, Seat};
 
 use crate::quorum::{Doubt, Verdict, serve_read, weigh};
 use crate::store::Found;
-use crate::{Generation, Header, Ranges, Seats, Sighting, Version};
+use crate::{Generation, Header, Ranges, RecordKind, Seats, Sighting, Version};
 
 /// Where the bytes of a range are.
 #[derive(Clone, Debug)]
@@ -99,9 +99,12 @@ impl FirstLook {
         }
     }
 
-    /// Whether the read may be ordered before this record's write.
+    /// Whether the read may be ordered before this record's write. A flush is as old as its claim. If the read passed it over, it
+    /// would find that claim open, and take it for lost once its holder had finished with it.
     fn precedes(&self, header: &Header) -> bool {
-        header.version > self.covered_below && !self.named.contains(&header.version)
+        let is_of_named_claim =
+            header.kind == RecordKind::Flush && self.named.contains(&header.version.claim());
+        header.version > self.covered_below && !self.named.contains(&header.version) && !is_of_named_claim
     }
 }
 
@@ -292,6 +295,24 @@ mod tests {
         assert_eq!(open_claims(true, 1), Ok(1));
         assert_eq!(open_claims(true, 2), Err(Doubt::Undecided(release.clone())));
         assert_eq!(open_claims(true, 3), Ok(0));
+    }
+
+    #[test]
+    fn a_read_that_has_met_a_claim_waits_for_its_undecided_flush_and_does_not_find_it_open() {
+        let (bare, bytes) = (header(0, 1, 0..0), header(0, 1, 0..100));
+        let terms = crate::ClaimTerms { end: 100, token: Default::default(), forecast: None };
+        let claim = Header { version: bare.version.claim(), kind: RecordKind::Claim(terms), ..bare };
+        let flush = Header { version: claim.version.in_band(1), kind: RecordKind::Flush, ..bytes };
+        let mut resolver = Resolver::default();
+        let mut open_claims = |holders| {
+            let answers =
+                [0, 1, 2].map(|nth| found(&[marked(&claim), held(&flush)][..1 + usize::from(nth < holders)]));
+            let answers = Vec::from_iter(code().seats().zip(&answers));
+            resolver.resolve(code(), CHUNK, 0..100, &answers).map(|plan| plan.claimed.len())
+        };
+        assert_eq!(open_claims(0), Ok(1));
+        assert_eq!(open_claims(2), Err(Doubt::Undecided(flush.clone())));
+        assert_eq!(open_claims(3), Ok(0));
     }
 
     #[test]
