@@ -243,6 +243,23 @@ mod tests {
     }
 
     #[test]
+    fn a_slab_in_small_calls_is_fetched_only_at_its_second_pass() {
+        passes(1, plan, async |cluster, workload| {
+            let (_, node, _) = nodes(cluster, workload, SIZE).await;
+            let mut fetched = Vec::new();
+            for _ in 0..4 {
+                let reader = open(&node, "a").await;
+                for offset in (560..1360).step_by(16) {
+                    reader.read(offset, 16).await.expect("all is well");
+                }
+                fetched.push(fetches(cluster));
+            }
+            assert!(fetched[0] == 0 && fetched[1] > 0 && fetched[3] == fetched[2], "{fetched:?}");
+            Ok(())
+        });
+    }
+
+    #[test]
     fn a_large_file_is_streamed_past_the_cache_and_a_sweep_of_it_evicts_nothing_that_is_shared() {
         const LARGE: u64 = 2 * CAPACITY as u64;
         let plan = |dice: &Dice| Plan { span: LARGE, names: 2, ..plan(dice) };

@@ -5,7 +5,8 @@
 //! huge file costs no more than with no cache.
 //!
 //! Three kinds of read add no heat, and are left to read-ahead: a strided reader's first pass, and sequential or large reads in a
-//! file that is too big to keep. So a restart neither pays for the cache nor empties it.
+//! file that is too big to keep. So a restart neither pays for the cache nor empties it. In a smaller file, a slab that is read in
+//! small calls is fetched only at its second pass.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -22,6 +23,8 @@ const AHEAD_MAX: u64 = 16;
 const FETCH_MAX: u64 = 4;
 /// A sweep that began inside the file fetches ahead this fraction of its length, because that is wasted when it ends.
 const AHEAD_DIVISOR: u64 = 4;
+/// A file with no more blocks than this is too cheap to fetch for its slabs to matter.
+const SLABBED_FILE_BLOCKS_MIN: u64 = 4;
 
 /// One call.
 pub(super) struct Read<'a> {
@@ -57,7 +60,7 @@ impl Read<'_> {
                 return None;
             }
             let cold = missing.iter().filter(|block| !self.heat(&mut extents, block)).count();
-            if cold > 0 && (self.ahead_of().is_none() || self.needs_second_reader()) {
+            if cold > 0 && (self.ahead_of().is_none() || self.needs_second_reader() || self.is_in_slab()) {
                 return None;
             }
         }
@@ -102,14 +105,27 @@ impl Read<'_> {
     fn ahead_of(&self) -> Option<(Sweep, u64)> {
         let Manner::Sweeping(sweep) = self.manner else { return None };
         let block = self.cached.sizes().block;
-        // A sweep from one end of the file usually goes on to the other.
-        let is_from_an_end = match sweep.is_backwards {
-            true => self.range.start.saturating_add(sweep.length) >= self.cached.size.end,
-            false => self.range.end <= sweep.length,
-        };
-        let ahead = if is_from_an_end { sweep.length } else { sweep.length / AHEAD_DIVISOR };
+        let ahead = if self.is_from_an_end(sweep) { sweep.length } else { sweep.length / AHEAD_DIVISOR };
         (sweep.length >= block / 2 && !self.is_left_to_read_ahead())
             .then_some((sweep, ahead.min(AHEAD_MAX * block)))
+    }
+
+    /// A sweep from one end of the file usually goes on to the other.
+    fn is_from_an_end(&self, sweep: Sweep) -> bool {
+        match sweep.is_backwards {
+            true => self.range.start.saturating_add(sweep.length) >= self.cached.size.end,
+            false => self.range.end <= sweep.length,
+        }
+    }
+
+    /// Whether it looks like a rank's share of a restart: small calls in sequence, from the middle of a file of many blocks. The
+    /// blocks at both ends of a slab are largely other nodes' bytes, so its first pass is left to read-ahead.
+    fn is_in_slab(&self) -> bool {
+        let (Manner::Sweeping(sweep), sizes) = (self.manner, self.cached.sizes()) else { return false };
+        sweep.is_sequential
+            && !self.is_from_an_end(sweep)
+            && self.len() < sizes.large_call
+            && self.cached.size.end > SLABBED_FILE_BLOCKS_MIN * sizes.block
     }
 
     /// Whether read-ahead would serve it better if other ranks make the same reads at the same time. They then share the blocks
@@ -155,6 +171,11 @@ impl Read<'_> {
         let wanted = block.end.min(self.range.end) - block.start.max(self.range.start);
         if self.needs_second_reader() {
             return extents.add_heat(block.start, wanted) > block.end - block.start;
+        }
+        if self.is_in_slab() {
+            // The slab's first read looked scattered, and may have added the heat of a large call.
+            return extents.add_heat(block.start, wanted)
+                > block.end - block.start + self.cached.sizes().large_call;
         }
         let miss_cost = self.cached.costs().miss_in_bytes().min(self.cached.sizes().large_call);
         extents.add_heat(block.start, wanted.max(miss_cost)) >= block.end - block.start
