@@ -68,3 +68,39 @@ whose `time` module leaves out the sleep of the machine that is being polled. Ra
 
 The first version failed 5 of the 35 tests in `lapses.rs` and `losses.rs`. Those call a client from the scenario's own task, which mixed readings of two clocks. Such a client now boots with `boot_for_scenario`, and only its `Host`'s clocks stop.
 Daemons, and the storms' clients, stop wholly.
+
+## Seeds with write-behind, spare seats and the read cache
+
+The aim was 100,000 new seeds. **This table has 10,000.** A seed costs 2.7 s of one core in the `sim` profile, and 4.6 s on a busy machine, so 100,000 take 75 core-hours at least.
+The profile is still flat (Tokio 14%, allocation 11%, TLS 9%), and we found nothing cheap to remove.
+
+| Seeds | Code | Judge | Failed |
+|---|---|---|--:|
+| 1,000,000 to 1,001,999 | `33d643ab` | The earlier one | 4 |
+| 1,002,000 to 1,004,999 | `33d643ab` | [Narrowed](changed-tests.md#the-simulators-judge-of-streams) | 2 |
+| 1,005,000 to 1,006,749 | `bec5fb66` | The same | 1 |
+| 1,006,750 to 1,007,999 | `ef9b5879` | Narrowed again | 2 |
+| 1,008,000 to 1,009,999 | `f34f6aed` | The same | 1 |
+| 1,000 more with `--write-behind` | The second to the fourth of those | | 2 |
+
+None lost a byte or read a wrong one. One size was too large.
+
+| Cause | Seeds | State |
+|---|---|---|
+| The judge took a later descriptor's sync for the fenced writer's. | 1000504, 1001051, 1001499 | A false alarm, corrected |
+| After a blackout, a live holder was taken for dead. | 1000406 (the size), 1003159 | [Fixed](claims-in-use.md#a-live-holder-stays-in-sight) |
+| After a blackout, a read passed over an undecided flush, and gave `EIO`. | 1008792 | Fixed in `cc88151c` |
+| An open took just over 20 s after a holder's death. | 3000237 and 3002046 with `--write-behind`. 1005496 looks alike, and was not replayed. | [SI1](bugs/SI1-open-waits-again-for-a-dead-holder.md) |
+| A truncate took over 20 s while the metadata leader's link was slow. | 1003728, 1007014 | The first is [CK4](bugs/CK4-truncate-misses-its-bar.md). The second missed no bar, and ran beside other truncates of its file. It is not fixed. |
+| A node woke from a freeze in its own truncate, and a write there failed as fenced. | 1007622 | Not fixed. The truncate seems to have fenced its own node's writer, and the judge demands another client. |
+
+A run from 1,010,000 on `0b0f3bb1` then failed in seed 1010061, where a rerun did not end a dead stream. It had opened the file half a second after another node's last write, and nobody was fenced.
+That looks like the [limit](claims.md#what-is-given-up) of a rerun that opens beside a live writer. It is not fixed.
+
+### The model, at the same time
+
+| Part | Run | Result |
+|---|---|---|
+| `model.cc` | 172 of 384 configurations, among them all with spare seats | Five that must fail passed, and were [corrected](changed-tests.md#model-configurations-that-no-longer-failed). `without-clearing-caught-up` had not failed after six minutes of CPU, and may be a sixth. |
+| `claims/` | All, with `rerun`, `ends`, `publish` and `room` at `0dae9f74` | As expected |
+| The other small models | All but `long-truncate-without-eras-apart` | As expected |
