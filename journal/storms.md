@@ -65,6 +65,7 @@ The last three rows are bound by the three cores. They show the dials that a slo
 
 - **A server that is only backed up can still be relayed.** With 1,024 mounts and write-behind, hundreds of links took a relay, mostly to two servers. A stalled connection now gets four times as long as the relayed handshake took, up to 2 s, before it is replaced. That covers a server that was paused or slow to run, and has been tested only in simulation. It does not cover a route whose queue holds more than 4 s of fragments.
 - **First dials are not paced.** 256 servers make 130,000 connections to one another when they are formatted. On three cores that starves the voters for half a minute, and a checkpoint afterwards did not end in 40 s, though the dials had stopped.
+- **The first pause of the voters can open a second connection between every two servers.** A later run of the first row above gave 166 to 177 dials for each process, and 31 for a second pause: see [the release checks](release-checks.md#the-storm-of-dials).
 - A request that has been read is still started if its connection has closed behind it. Its handler is dropped when the end of the stream is read.
 - A reader that waits for an undecided record still sends `Decide` to every member at each attempt.
 - Nothing was run at 1,024 mounts. There the opens took 31 s with the leader killed, but also 27 s under a storage server that had led all along. So the election is the small part. That leader was slow enough to set off
