@@ -2,7 +2,7 @@
 
 ## The problem
 
-A server takes [1.7 times a bare probe's CPU](lanes.md) for each fragment of 256 KiB, and the reference checkpoint is [bound by CPU on both sides](where-the-time-goes.md).
+A server takes [1.7 times a bare probe's CPU](lanes.md) for each fragment of 256 KiB, and the reference checkpoint is [bound by CPU on both sides](where-the-time-goes-4d9ec8f6.md).
 
 ## Where a server's time goes
 

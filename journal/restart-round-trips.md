@@ -2,7 +2,7 @@
 
 ## The problem
 
-At [full size](where-the-time-goes.md), nine clients in ten finished the restart at 1.64 times plain TCP's time, and at 1.08 with trusted clocks. Each call waited about 20 ms for servers to tell the time, and the slowest clients had lost one or two of their three cores.
+At [full size](where-the-time-goes-4d9ec8f6.md), nine clients in ten finished the restart at 1.64 times plain TCP's time, and at 1.08 with trusted clocks. Each call waited about 20 ms for servers to tell the time, and the slowest clients had lost one or two of their three cores.
 
 ## What the rule needs
 

@@ -2,7 +2,7 @@
 
 ## The problem
 
-16,384 ranks on 1,024 mounts each wrote 16 MiB to 128 servers of two cores. Write-behind took [57 s where synchronous writes took 35](where-the-time-goes.md), and one call took 62 s.
+16,384 ranks on 1,024 mounts each wrote 16 MiB to 128 servers of two cores. Write-behind took [57 s where synchronous writes took 35](where-the-time-goes-4d9ec8f6.md), and one call took 62 s.
 A slab should be one synchronous record and five flushes. It was seven and four, with 2.6 releases. A rank there has half a MiB a second, so a record of 4 MiB is eight seconds of its share.
 
 **Wrong guess: that some scan grows with the claims of one file.** We had already given claims' watches an index for that, with no gain. Reading the write path again found no other: vacancy, intents and marks all go by chunk.
