@@ -40,7 +40,7 @@ Then, on the same cluster and in this order, one run each:
 | Healthy again | 35.2 / 35.6 / 36.3 | | 3.1 | not read | |
 | Eight servers killed as it begins | 40.2 / 40.6 / 40.9 | 1.14 | 3.3 | 34.1 / 40.6 / 54.2 | 1.14 |
 
-With 56 servers of 64, 1.14 is the least that is possible. No run had an error, and each restart checked every byte. A checkpoint during a rebuild was last run at [`8aa250e0`](where-the-time-goes-8aa250e0.md), at a quarter of the size.
+While the servers are the limit, 56 of 64 cannot do better than 1.14. No run had an error, and each restart checked every byte. A checkpoint during a rebuild was last run at [`8aa250e0`](where-the-time-goes-8aa250e0.md), at a quarter of the size.
 
 ## A quarter of the bytes, in turn
 
@@ -71,5 +71,5 @@ These followed, one run each, and were read back in 1 MiB calls. Plain TCP read 
   [Six variants](restart-round-trips.md) changed nothing. It takes a clock from the host.
 - **An overwrite: the promise about synced bytes.** Each call waits 76 ms for two rounds, and 1 MiB is on the way to a server, against 55. Synchronous new bytes, which take one round, [were only a sixth quicker](where-the-time-goes-4d9ec8f6.md#a-quarter-of-the-bytes-at-564ab3e3).
   So one round would not reach the bar of 2, and was not built. The way out is to buffer overwrites, and a crash would then turn synced bytes into errors. Deleting or truncating the file first avoids it all.
-- **The longest call, 3.1 to 4.6 s, misses its bar of 3.** A write that finds its stream's backlog full waits for a whole record of 8 MiB behind the servers' queues, and the slowest records take over 2 s.
+- **The longest call, 3.1 to 4.6 s, misses its bar of 3.** In the healthy run the mounts saw no write of over 2.1 s, but syncs of up to 4. So we suppose that the longest waited in the kernel, [behind a neighbour's `fsync`](short-streams.md#what-is-left).
 - **16,384 ranks: the leader's requests.** [A job's opens](a-jobs-opens.md#what-is-left) lists them. No bar of that run is met, and it was not repeated on this build.
