@@ -214,3 +214,116 @@ A job's time is its slowest rank's. The median client's is in brackets, and for 
 | `60e3e56`, the previous design | unfinished at 320 (280) | | not run |
 
 A fragment cost its server about 300 µs, and the starved servers probably set the pace ([what is known](reference-checkpoint.md)).
+
+## The scoreboard at `59f5bde`
+
+```sh
+cargo build --release
+MOUNT_FLAGS=--trust-clocks STORE_FLAGS=--trust-clocks bench/score.py stripeline --seconds 3   # as root
+bench/score.py moosefs --seconds 3
+```
+
+This is **`59f5bde`, with trusted clocks**: 64 servers at 16+4 and 64 mounts, on one virtual machine with 32 EPYC cores and one disk (ext4, no journal).
+64 ranks write unaligned slabs of one file for about 3 s, and 48 read it through fresh mounts. CPU is that of all daemons.
+
+A cell has the median of three runs, and the worst in brackets. [The results](../bench/results/scoreboard-59f5bde.jsonl) have every run.
+
+| row | shape |
+|---|---|
+| `1MiB`, `8KiB`, ... | The size of each call. `overwrite` repeats `1MiB` on an existing file. |
+| `strided`, `packed` | Interleaved records of 47,008 bytes, from one rank on each mount, or 16 on each of 16 |
+| `alone` | One rank |
+| `buffered`, `disjoint` | After `setstripe --buffered` or `--disjoint`. The second, which write-behind has replaced, buffered a shared file. `buffered-alone` makes 8 KiB calls. |
+| `names` | Files of 3,901 bytes, made on one mount and then used on another |
+
+| row | write, MiB/s | MooseFS | read, MiB/s | MooseFS | write, CPU-s/GiB | MooseFS | read, CPU-s/GiB | MooseFS |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| `1MiB` | 1,078 (1,013) | 96 | 1,682 (1,614) | 748 | 10.6 (11.8) | 50 | 8.6 (9.0) | 14.8 |
+| `16MiB` | 1,555 (1,366) | 190 | 2,092 (1,918) | 1,487 | 7.7 (7.9) | 30 | 7.3 (7.7) | 10.1 |
+| `overwrite` | 1,072 (989) | 118 | 1,335 (1,241) | 885 | 12.2 (13.2) | 41 | 8.6 (9.2) | 13.8 |
+| `64KiB` | 242 (223) | 37 | 542 (465) | 306 | 52 (57) | 101 | 19.5 (24) | 27 |
+| `strided` | 207 (168) | 19.1 | 384 (337) | 218 | 70 (81) | 180 | 41 (48) | 34 |
+| `packed` | 450 (394) | 26 | 1,000 (867) | 212 | 25 (28) | 131 | 16.0 (18.3) | 38 |
+| `8KiB` | 51 (46) | 46 | 105 (97) | 381 | 331 (380) | 86 | 103 (118) | 20 |
+| `alone-1MiB` | 171 (161) | 190 | 797 (711) | 548 | 19.8 (20) | 26 | 5.9 (6.5) | 7.8 |
+| `alone-8KiB` | 5.1 (4.5) | 73 | 72 (66) | 585 | 555 (628) | 52 | 31 (36) | 8.0 |
+| `buffered-8KiB` | 48 (47) |  | 109 (104) |  | 354 (364) |  | 109 (114) |  |
+| `buffered-strided` | 215 (200) |  | 420 (379) |  | 62 (72) |  | 37 (40) |  |
+| `buffered-alone` | 103 (83) |  | 150 (149) |  | 24 (27) |  | 10.6 (10.7) |  |
+| `disjoint-8KiB` | 1,108 (1,068) |  | 1,073 (998) |  | 15.1 (15.6) |  | 16.7 (17.4) |  |
+| the probe, 1 MiB | 2,273 (1,676) | | 2,384 (1,864) | | 4.1 (6.5) | | 3.2 (3.8) | |
+
+| files a second | make | MooseFS | list | MooseFS | read | MooseFS | stat again | MooseFS | remove | MooseFS |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| `names` | 2,104 (1,836) | 1,929 | 32,693 (26,438) | 102,819 | 3,299 (3,067) | 11,340 | 59,945 (45,417) | 31,126 | 3,565 (2,933) | 16,913 |
+| `names-alone` | 168 (159) | 186 | 4,096 (3,599) | 16,008 | 303 (294) | 753 | 6,101 (6,089) | 3,074 | 432 (370) | 1,581 |
+
+- **MooseFS** is Debian's 3.0.117, with two copies and synchronous chunk files. It neither encrypts nor waits for the disks in each call. Its shared files were small beside its 64 MiB chunks, which is its worst case.
+  Its figures are its **best** of three, because the host was busy during two runs. It and the probe ran on another machine of the same kind.
+- **[The probe](large-reads.md#the-probe)** codes, authenticates, sends and syncs the same bytes with no file system and no encryption. It recycles its log. With a growing log, as ours is, it wrote 1,589 MiB/s.
+- **Freeing space slows a disk that discards.** Reads that met it lost up to a third, and one overwrite half. The scoreboard therefore deletes no large file during a row. It still did when MooseFS was run.
+- **Several rows may have become slower since `e499d8f`,** above all the reads of `overwrite` and `8KiB`, whose ratios to `60e3e56` fell by a quarter. The machines differed, and [no cause is known](scoreboard-after-bands.md).
+- **The table predates this release's fixes.** Run in turn with `e16078b`, it writes large calls 11% more slowly, and is 15 to 29% slower at `names` ([the runs](cost-of-correctness.md#what-the-fixes-after-e16078b-cost)).
+- **Removing files became a fifth slower** when usage counters, quotas and the trash were added.
+
+### Without trusted clocks
+
+Virtual machines trust their clocks only with `--trust-clocks`. Otherwise each call that a cache answers costs a round trip. Writes and large parallel reads hardly change, but **small reads are 8 to 15 times slower.**
+These runs are of `a7d10c0`, an earlier commit.
+
+| row | write, MiB/s | read, MiB/s | write, CPU-s/GiB | read, CPU-s/GiB |
+|---|--:|--:|--:|--:|
+| `1MiB` | 1,228 (1,176) | 1,794 (1,755) | 10.5 (10.6) | 8.8 (9.2) |
+| `alone-1MiB` | 204 (189) | 515 (488) | 15.9 (17.3) | 6.7 (6.9) |
+| `disjoint-8KiB` | 1,222 (1,092) | 132 (131) | 15.0 (15.0) | 165 (167) |
+| `buffered-alone` | 99 (86) | 10.3 (9.7) | 26 (26) | 190 (203) |
+
+| files a second | make | list | read | stat again | remove |
+|---|--:|--:|--:|--:|--:|
+| `names` | 1,128 (1,099) | 5,362 (4,886) | 1,322 (1,265) | 6,802 (6,588) | 2,511 (1,756) |
+| `names-alone` | 95 (90) | 309 (291) | 108 (99) | 363 (301) | 185 (169) |
+
+### Goals
+
+A figure is of `59f5bde` unless its group names another commit. "×" is a ratio of medians to `60e3e56`, which ran in turn on the same machine. That build does not encrypt file data, and has full link-time optimisation, which saves about 7% of the CPU.
+Two things favour the newer reads: a faster writer makes a larger file, and mounts now connect before the timing begins.
+
+| | goal | measured | met |
+|---|--:|--:|---|
+| **Reference checkpoint,** all; 90%, of plain TCP | 60 s; 1.3 | [met later](../docs/PERFORMANCE.md#the-reference-checkpoint) | yes |
+| with slow servers; dead ones, of the healthy time | 1.2 | likewise | yes |
+| **Writes:** `1MiB`, CPU; rate | 0.4×; 2× | 0.49×; 1.3× | no |
+| `1MiB`, CPU, of the probe's | 1.5 | 2.6 | no |
+| `16MiB`, CPU | 0.5× | 0.58× | no |
+| `overwrite`, of the time of `1MiB` | 1.2 | 1.01, and 1.09 at worst | yes |
+| `64KiB`; `strided`; `8KiB` | 6×; 8×; 8× | 2.1×; 2.7×; 3.6× | no |
+| `packed`, of the rate of `1MiB` | 0.5 | 0.42 | no |
+| `disjoint-8KiB`, likewise | 0.8 | 1.03 | yes |
+| `alone-1MiB`; `buffered-alone` | 3× | 1.5×; 2.0× | no |
+| `alone-8KiB` | 3× | 2.8× | no |
+| **Reads:** `1MiB`, CPU | 0.6× | 0.69× | no |
+| `strided`; `8KiB`; `alone-1MiB` | 4×; 8×; 2.5× | 2.0×; 1.6×; 1.2× | no |
+| `disjoint-8KiB`, of the rate of `1MiB` | 0.8 | 0.64 | no |
+| `buffered-alone`, of MooseFS's `alone-8KiB` | 2 | 0.26 | no |
+| **Names,** of MooseFS (64 ranks; one): make | 1 | 1.1; 0.90 | for 64 ranks |
+| list | 1 | 0.32; 0.26 | no |
+| read | 2 | 0.29; 0.40 | no |
+| stat again | 2 | 1.93; 1.98 | no |
+| remove | 0.5 | 0.21; 0.27 | no |
+| **Untrusted clocks,** at `a7d10c0`: names | 5× | 1.6 to 2.6×, but 0.9× for 64 removers | no |
+| no other row slower | 1× | **0.69× and 0.77× for small reads** | no |
+
+These are medians of [three runs of `5d9c929`](variables-and-bad-servers.md). Capped links have 100 Mbit/s.
+
+| | goal | measured | met |
+|---|--:|--:|---|
+| **PnetCDF,** of the rate of `1MiB` (uncapped; capped): one wait for all variables | 0.7 | 0.79, and 0.56 at worst; 0.87 | yes |
+| a call for each variable | 0.7 | 0.35; 0.41 | no |
+| **Three servers at 20 Mbit/s and one dead,** of the healthy time: `64KiB`, `strided`, `8KiB`, `alone-8KiB`, `buffered-alone` | 1.3 | 1.0 to 1.2 | yes |
+| `packed`; `disjoint-8KiB`; `overwrite` | 1.3 | 1.4; 2.5; 4.9 | no |
+| `1MiB`, if no group has all four | 1.3 | 1.17 | yes |
+| `1MiB`, if one has, as in about two cases of five | 1.3 | **3.8** | no |
+| **Capped links,** of raw (write; read): 64 servers at 8+2, 512 ranks | 70%; 85% | 76%; 89% | yes |
+| 16 servers, likewise | 70%; 85% | 67%; 78% | no |
+| 64 servers at 16+4, 64 ranks | 70%; 85% | 67%; 77% | no |
+| from 16 to 64 servers, helped by the miss at 16 | 3.6 | 4.5; 4.6 | yes |

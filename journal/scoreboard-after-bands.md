@@ -4,7 +4,7 @@
 
 ## Method
 
-Each commit ran three times in turn with `60e3e56`, but **on a different virtual machine, and never in turn with the other.** [The results](../bench/results/scoreboard.jsonl) have every run. Every byte was right.
+Each commit ran three times in turn with `60e3e56`, but **on a different virtual machine, and never in turn with the other.** [The results](../bench/results/scoreboard-59f5bde.jsonl) have every run. Every byte was right.
 `60e3e56` was driven by the newer `bench/score.py`, through `--binary`. Only its mounts got `--trust-clocks`, because its servers lack the flag.
 
 The second machine was slower: `60e3e56` used 17% more CPU to write `1MiB` there, and lost 9 to 20% on names. Its cores waited 17 to 31 s for the host in a run of `59f5bde`, against 4 to 19 s for `e499d8f`.
