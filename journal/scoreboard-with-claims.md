@@ -1,6 +1,6 @@
 # The scoreboard, with write-behind and the read cache as defaults
 
-No row may be over 5% slower than at `651906b3`. [Short runs](where-the-time-goes.md#the-scoreboard-beside-651906b3) had left three rows of `names`, and the CPU of large reads, in doubt.
+No row may be over 5% slower than at `651906b3`. [Short runs](where-the-time-goes-4d9ec8f6.md#the-scoreboard-beside-651906b3) had left three rows of `names`, and the CPU of large reads, in doubt.
 Builds ran in turn on virtual machines of 32 cores. In [the results](../bench/results/scoreboard.jsonl), `host_wait_s` is the CPU time that the host withheld from a batch of rows. Every byte that Stripeline read was right.
 
 ## `33d643ab` over `651906b3`
