@@ -143,7 +143,7 @@ Programs that create with HDF5 or netCDF truncate or replace the file, and so ne
 Two reruns still fail, with an error and no wrong byte. One reads lost bytes before it writes them, as a collective MPI-IO write with holes does, or HDF5 in a file that it has reopened.
 That collective write reads a range and writes just that range, with no lock. We could keep such writes synchronous too, but netCDF's classic library makes the same calls for each block, and its speed depends on buffering them.
 We could give zeros to every successor that is open for writing, but Fortran opens for writing by default, so a restart would silently read them.
-The other opens beside a live writer, so that nobody is fenced and it is no successor. Truncating or replacing the file mends both.
+The other opens beside a live writer, or [looks like one of the dead run's ranks](bugs/LC3-quick-rerun-leaves-a-lost-tail.md), so that nobody is fenced and it is no successor. Truncating or replacing the file mends both.
 
 ## Thirteen breaks of the first draft
 

@@ -84,3 +84,20 @@ fn an_append_outwaits_a_dead_holder_once_and_no_rerun_turns_the_gap_into_zeros()
         });
     }
 }
+
+#[test]
+#[should_panic(expected = "LC2: ")]
+fn known_bug_lc2_a_file_that_can_be_renamed_after_an_append_can_be_read() {
+    with_two_clients(async |site, holder, other| {
+        let id = die_while_buffering(site, &holder, 0).await.id();
+        open_to_append(&other, id).await.append(LINE).await.unwrap();
+        let rerun = open(&site.client_with("third", write_behind()).await).await;
+        write(&rerun, 2, 0..MIB / 2, MIB).await;
+        rerun.sync().await.unwrap();
+        if other.rename(ROOT, b"f", ROOT, b"checkpoint", RenameMode::Replace).await.is_ok() {
+            let read = rerun.read(MIB / 2, 1).await;
+            assert!(!matches!(read, Err(Error::Unwritten(_))), "LC2: a file with a gap was published");
+            read.unwrap();
+        }
+    });
+}

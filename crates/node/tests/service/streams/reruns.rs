@@ -6,6 +6,7 @@ use futures::future::join;
 
 use super::faults::{cut_off, die_while_buffering, with_full_disks};
 use super::*;
+use crate::takeovers::Job;
 
 fn lock(mode: LockMode, bytes: Range<u64>) -> Lock {
     Lock {
@@ -320,5 +321,54 @@ fn a_node_that_comes_back_after_a_rerun_reads_and_publishes_the_new_file() {
         assert_same(&read_all(&restart).await, &pattern(2, 0..MIB));
         restart.sync().await.unwrap();
         holder.link(old.id(), ROOT, b"checkpoint").await.unwrap();
+    });
+}
+
+#[test]
+#[should_panic(expected = "LC1: ")]
+fn known_bug_lc1_a_rerun_that_stops_short_leaves_the_other_writes_lost() {
+    with_two_clients(async |site, holder, other| {
+        die_while_buffering(site, &holder, 0).await;
+        let rerun = open(&other).await;
+        rerun.write(8 * MIB, b"end").await.unwrap();
+        write(&rerun, 2, 0..MIB / 4, MIB).await;
+        assert!(is_lost(&rerun, MIB / 4).await);
+        rerun.sync().await.unwrap();
+        let read = rerun.read(MIB / 4, 1).await;
+        assert!(!read.is_ok_and(|byte| byte[..] == [0]), "LC1: a write that had returned reads as zeros");
+        assert!(is_lost(&rerun, MIB / 4).await);
+    });
+}
+
+/// A job's node dies. After `pause` another job starts, and writes the same bytes. Returns the outcome of the file's rename.
+async fn rerun_and_publish(
+    site: &Site,
+    holder: &Client,
+    other: &Client,
+    pause: Duration,
+) -> client::Result<()> {
+    Job::start(site, holder, None).scope(die_while_buffering(site, holder, 0)).await;
+    sleep(pause).await;
+    let rerun = Job::start(site, other, None).scope(open(other)).await;
+    write(&rerun, 2, 0..MIB / 2, MIB).await;
+    rerun.sync().await.unwrap();
+    assert_same(&rerun.read(0, MIB as usize / 2).await.unwrap(), &pattern(2, 0..MIB / 2));
+    other.rename(ROOT, b"f", ROOT, b"checkpoint", RenameMode::Replace).await.map(drop)
+}
+
+#[test]
+fn a_rerun_that_starts_seconds_after_the_dead_run_ends_with_a_sound_file() {
+    with_two_clients(async |site, holder, other| {
+        rerun_and_publish(site, &holder, &other, seconds(5)).await.unwrap();
+    });
+}
+
+#[test]
+#[should_panic(expected = "LC3: ")]
+fn known_bug_lc3_a_rerun_that_starts_together_with_the_dead_run_ends_with_a_sound_file() {
+    with_two_clients(async |site, holder, other| {
+        let renamed = rerun_and_publish(site, &holder, &other, seconds(1)).await;
+        assert!(!matches!(renamed, Err(Error::ClaimLost(_))), "LC3: the dead stream's tail is still lost");
+        renamed.unwrap();
     });
 }
