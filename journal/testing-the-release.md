@@ -15,15 +15,14 @@ No synced byte was lost, and no read gave stale or foreign bytes. None of the si
 
 | | Finding | How to see it |
 |---|---|---|
-| 1 | **A rerun can succeed and leave a file that cannot be renamed,** and that is too long, with an end that gives `EIO`. A second rerun mended 7 of 16 such files, and one that truncates mended all. | Drop a holder's packets of 80 to 1,500 bytes to five or six of eight servers. Let it call `fsync`, and pause it. Rewrite the file elsewhere. On C, 22 of 64 files ended so. |
-| 2 | The byte after a silent stream's last write reads as a hole, and later gives `EIO`, once a server is paused. Two nodes can disagree about it. | The same, with no rerun: 82 of 1,104 files on A and B. A link and an `fsync` gave `EIO` throughout. |
+| 1 | **A rerun can succeed and leave a file that cannot be renamed,** and that is too long, with an end that gives `EIO` ([LC3](bugs/LC3-quick-rerun-leaves-a-lost-tail.md)). A rerun that truncates mends it. | Kill a mount a second after its stream began, and rewrite the file at once. It came once in 490 reruns, and then in about two repeats of that round in five, on A, B and C. |
+| 2 | The byte after a silent stream's last write reads as a hole, and later gives `EIO`, once a server is paused. Two nodes can disagree about it. | Drop a holder's packets of 80 to 1,500 bytes to most servers, let it call `fsync`, and pause it: 82 of 1,104 files on A and B. A link and an `fsync` gave `EIO` throughout. |
 | 3 | **A writer that is silent while the disks fill loses its promised room.** Its `close` gave `ENOSPC`, and up to 16 MB of its returned writes gave `EIO`. [RM1](bugs/RM1-promised-room-is-taken.md) did not name a paused mount. | On C, pause or cut off one of three filling mounts for 17 s. Two tries of two. |
-| 4 | A file with an append's gap can be renamed, though the gap gives `EIO`. A rerun does not mend it. | Append beside a stream whose node is paused for 24 s. The manual now says so. |
-| 5 | Ten bytes at a dead stream's first lost byte, and a `close`, turned 1.3 MB of returned writes into a hole, and the file could be linked. | That is what [the new rule](claims-in-use.md#a-rerun) leaves, and the manual says so. |
+| 4 | A file with an append's gap can be renamed, though the gap gives `EIO`. A rerun does not mend it ([LC2](bugs/LC2-gap-before-an-append-is-published.md)). | Append beside a stream whose node is paused for 24 s. The manual now says so. |
+| 5 | Ten bytes at a dead stream's first lost byte, and a `close`, turned 1.3 MB of returned writes into a hole, and the file could be linked ([LC1](bugs/LC1-short-rerun-leaves-zeros.md)). | That is what [the new rule](claims-in-use.md#a-rerun) leaves, and the manual says so. |
 | 6 | A rerun's rank that has written nothing gets `EIO` from `fsync`, until the others have synced. | On A. The manual now says so. |
 
-Findings 1 and 2 seem to share a cause: the release of a claim's end has reached only a few servers. Reads and reruns believe it, and a rename does not.
-Finding 1 came first with no staging, once in 490 reruns after a plain `kill -9`. That round repeated it in about two tries of five, on A, B and C. That it is the staged case is an inference.
+In finding 2, the release of a claim's end has reached only a few servers. Reads believe it, and a rename does not.
 
 On A, a stream of 8 KiB calls got `EDQUOT` after 12 MiB of 20, and one of 1.5 MB calls reached 23. C mends both.
 
@@ -74,6 +73,9 @@ The other could not create its file. Like the two links, it began just as its no
 The first MPI jobs lost almost nothing, because their buffers were stored before the fault came. Now the rank itself stops its mount, right after a write.
 
 Links of 24 damaged files in one directory took minutes, since each waits 4 s under the kernel's lock on it ([SI1](bugs/SI1-open-waits-again-for-a-dead-holder.md)). Each file got a directory of its own.
+
+Finding 1 was first blamed on finding 2, because 22 of 64 reruns over such a partial release failed. But those programs had started together with the holder, which is LC3.
+When they started 7 s later, all 32 files ended sound, seven of them over a partial release.
 
 A partial release could not be staged with `kill -9`. It took a pause, and calls to `fsync` that were a few milliseconds apart.
 
