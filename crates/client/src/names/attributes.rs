@@ -389,7 +389,7 @@ impl Client {
         Measure { size: reach.end, written: stamp, allocated, ..Measure::default() }
     }
 
-    async fn measure(&self, inode: &Inode) -> Result<Option<Measure>> {
+    pub(super) async fn measure(&self, inode: &Inode) -> Result<Option<Measure>> {
         let Body::File(contents) = &inode.body else { return Ok(None) };
         if let Some(written) = contents.closed {
             return Ok(Some(self.note_written(inode.attributes.id, written, contents.allocation.ceiling)));

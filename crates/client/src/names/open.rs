@@ -1,19 +1,25 @@
 //! Opening files: one commit for a client's first descriptor on a file, unless it reads under a spare hold. For the others there is
 //! only a check of the mode, which root skips.
 
+use std::convert::Infallible;
+use std::time::Duration;
+
 use cue::Cue;
-use futures::future::join;
+use futures::future::{join, pending};
 use protocol::FileId;
 use protocol::namespace::{
-    Access, Attributes, Body, Changes, Contents, Create, Credentials, Describe, Grant, Hold, Intent, Open,
-    OpenOptions, Opened, Permissions, Place, Refusal, Serial,
+    Access, Attributes, Body, Changes, Contents, Create, Credentials, Describe, Grant, Hold, Inode, Intent,
+    Open, OpenOptions, Opened, Permissions, Place, Refusal, Serial,
 };
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::truncate::Truncate;
 use super::{Client, Through};
 use crate::session::{Granted, Reservation, TURNS_IN_DEADLINE};
 use crate::{Error, File, Handle, LayoutCheck, Result};
+
+/// Long enough that an overloaded cluster gets few extra measures, and short enough to leave a claim's silence its time within a lease.
+const CREATE_OVERDUE: Duration = Duration::from_secs(10);
 
 /// An open that the service has committed, and that no descriptor owns yet.
 pub(super) struct Committed<'a> {
@@ -218,7 +224,12 @@ impl Client {
                 outcome => outcome?,
             };
             let Opened { inode, existed, .. } = committed.reply.clone();
-            let handle = match self.adopt_or_open(committed, options.access).await {
+            let adopted = tokio::select! {
+                biased;
+                adopted = self.adopt_or_open(committed, options.access) => adopted,
+                never = self.measure_when_overdue(&inode) => match never {},
+            };
+            let handle = match adopted {
                 // The lease has lapsed since the commit, and the file has been deleted. Its directory is not missing.
                 Err(Error::Refused(Refusal::NotFound)) => Err(Refusal::Lapsed)?,
                 adopted => adopted?,
@@ -233,6 +244,16 @@ impl Client {
             };
             return Ok(Created { handle, attributes, existed });
         }
+    }
+
+    /// A create of a file that exists can wait for a dead writer's lease. Its measure would then wait again, until that writer's
+    /// claims have been found silent for long enough. A measure during the first wait lets the two overlap.
+    async fn measure_when_overdue(&self, inode: &Inode) -> Infallible {
+        sleep(CREATE_OVERDUE).await;
+        if let Err(error) = Box::pin(self.measure(inode)).await {
+            tracing::debug!(%error, "an overdue create could not measure its file early");
+        }
+        pending().await
     }
 
     /// The data path of a regular file, brought up to date with its inode. It is shared if the file is open.

@@ -229,6 +229,19 @@ fn a_live_holder_that_has_lost_its_sessions_is_waited_for_however_slow_its_flush
 }
 
 #[test]
+fn a_create_waits_for_a_dead_holders_lease_and_its_claims_at_the_same_time() {
+    with_two_clients(async |site, holder, _| {
+        let _older_than_any_fellow_rank = open(&holder).await;
+        sleep(LEASE_TIME).await;
+        die_while_buffering(site, &holder, 0).await;
+        let died = site.world.elapsed();
+        open(&site.client("rerun").await).await;
+        let took = site.world.elapsed() - died;
+        assert!((LEASE_TIME - seconds(3)..LEASE_TIME + seconds(2)).contains(&took), "{took:?}");
+    });
+}
+
+#[test]
 #[should_panic(expected = "SI1: ")]
 fn known_bug_si1_an_open_does_not_wait_for_a_holder_whose_lease_lapsed_long_ago() {
     with_two_clients(async |site, holder, other| {
