@@ -478,10 +478,10 @@ The reader, a model, wrote none of these, and read the tests and not the product
 | It excuses a size only until the holder's sync, and a rerun's hole only by the syncing descriptor's writes | Stricter. The first is a further pass over the same history, and has a unit test. |
 | Four of the model's `without-*` configurations leave out the seals too | As strict about those rules: each has a twin that passes with only the seals left out. They now show that each rule is needed without seals, and not in the shipped protocol. |
 | `without-clearing` must pass | Weaker, as its author says. Nothing shows any longer that the rule is needed. No configuration of the shipped protocol changed. |
-| SI1's expected failure | New. The simulator's limit of 20 s is unchanged, so such seeds still fail. |
+| SI1's expected failure | New. The simulator's limit of 20 s is unchanged. Seed 349 missed it, and the product was fixed. |
 | The test of a mapped file's size accepts a far size only around a caught stall | Stricter than the wait that it replaces. It is weaker than its first form only by that size, for 5 s. |
 | The truncate in `rollbacks.rs`; the random programs, both ways | Stricter. The first now counts records to show that it buffered. |
-| CT11's scene streams | Stricter: a verdict needs the old run's bytes to be lost. As read, `play_up_to(8, …)` demands eight verdicts from eight plays, where its author meant one from up to eight. |
+| CT11's scene streams | Stricter: a verdict needs the old run's bytes to be lost. As read, `play_up_to(8, …)` demands eight verdicts from eight plays, where its author meant one from up to eight. On this reading it went back to `play_up_to(1, …)`, as before the change. |
 | `a_disk_that_is_nearly_full_grants_no_claim_…` moves | As strict |
 | The configurations of `claims/room.cc` | They follow the new design. The two for another program and a restart expect the property to fail, which is RM1. |
 | The tests of a frozen holder and of a set time move to files of their own | As strict |

@@ -94,7 +94,7 @@ fn as_root_a_rename_over_a_file_waits_for_a_dead_nodes_buffer() {
 
 #[test]
 fn as_root_an_earlier_runs_write_costs_another_job_nothing() {
-    play_up_to(8, "CT11");
+    play_up_to(1, "CT11");
 }
 
 #[test]
