@@ -7,6 +7,7 @@ Read [ARCHITECTURE.md](../ARCHITECTURE.md) first, and then these twenty entries.
 |---|---|---|
 | The design | [The choice of design](design.md) | Why does every write carry its own parity? |
 | | [Where the time goes](where-the-time-goes.md) | How far is a full-size checkpoint from the hardware's limit, and why? |
+| | [Write-behind by default](write-behind-by-default.md) | Which of its conditions still do not hold, and why is it on? |
 | Writes | [A write takes one round](one-round.md) | How are writes ordered without clocks or locks? |
 | | [Claims](claims.md) | How can a write return from memory while every node can read it? |
 | | [Spare seats](spare-seats.md) | How does a write go around slow servers? |

@@ -65,6 +65,17 @@ The cost: a node that reads a stretch in the middle of a file repeatedly, in sma
 Only the first of three rounds was quiet. There `1MiB`, `strided`, `names` and `buffered-8KiB` all had higher rates than `651906b3`. Of MooseFS's rates in that round, `alone-8KiB` wrote 1.66, and `names` had 1.15; 0.33; 0.54; 1.84; 0.22.
 From the later rounds the host withheld 409 to 1,433 CPU-s, and all three systems collapsed. `8KiB` wrote 22 and 73 MiB/s, against 998. A slow trial makes the row's file tiny, so that may be start-up costs, or streams that fell back to synchronous writes. It was not traced.
 
+To see whether the promises of room had done that, the two builds then ran in turn on a quiet machine, for 2 s a row. They had not, though the write's CPU for `1MiB` rose from 10.7 to 12.0 s a GiB in the median.
+
+| MiB/s | `33d643ab` | `0b0f3bb1` |
+|---|---|---|
+| `8KiB`, written | 842; 1,078; 1,004 | 1,061; 948; 936 |
+| read | 1,151; 1,125; 995 | 1,077; 866; 1,055 |
+| `1MiB`, written | 1,683; 1,464; 1,239 | 1,581; 1,261; 1,366 |
+| read | 2,122; 1,848; 2,017 | 2,000; 2,143; 2,119 |
+| `alone-8KiB`, written | 112; 105; 110 | 113; 111; 114 |
+| read | 162; 155; 159 | 160; 158; 155 |
+
 ## Other runs, just before `0b0f3bb1`
 
 - **Scaling** first gave 3.9; 3.2; 3.3 for writes, with 64 servers near the disk's 450 MiB/s. With their data in memory it gave 4.0 three times, at 95% of the links.

@@ -71,7 +71,7 @@ Daemons, and the storms' clients, stop wholly.
 
 ## Seeds with write-behind, spare seats and the read cache
 
-The aim was 100,000 new seeds. **This table has 10,000.** A seed costs 2.7 s of one core in the `sim` profile, and 4.6 s on a busy machine, so 100,000 take 75 core-hours at least.
+The aim was 100,000 new seeds. **This table has 11,000.** A seed costs 2.7 s of one core in the `sim` profile, and 4.6 s on a busy machine, so 100,000 take 75 core-hours at least.
 The profile is still flat (Tokio 14%, allocation 11%, TLS 9%), and we found nothing cheap to remove.
 
 | Seeds | Code | Judge | Failed |
@@ -81,6 +81,7 @@ The profile is still flat (Tokio 14%, allocation 11%, TLS 9%), and we found noth
 | 1,005,000 to 1,006,749 | `bec5fb66` | The same | 1 |
 | 1,006,750 to 1,007,999 | `ef9b5879` | Narrowed again | 2 |
 | 1,008,000 to 1,009,999 | `f34f6aed` | The same | 1 |
+| 1,010,000 to 1,010,999 | `0b0f3bb1` | The same | 1 |
 | 1,000 more with `--write-behind` | The second to the fourth of those | | 2 |
 
 None lost a byte or read a wrong one. One size was too large.
