@@ -30,11 +30,12 @@ Nothing broke. All clients had opened the file after 0.6 s, and a server held 17
 30 servers and a metadata node of one core, and four clients of two, with the defaults, which gave 8+2+4. A cut kills a machine's programs without closing their connections, and drops what its disk had not synced.
 [`power_cuts.py`](../bench/site/power_cuts.py) ran 16 ranks on one file, in calls of 8 KiB to 3 MB, with an `fsync` every 100 MiB or so. It read through mounts that had not written.
 
-| Cut, under load, at `33d643ab` | Synced bytes | Other returned bytes |
+| Cut, under load, at `33d643ab` unless it says otherwise | Synced bytes | Other returned bytes |
 |---|---|---|
 | All servers and the metadata node, and then all servers again | All 16 GiB right. No call failed. | |
 | All writers | 2.5 GB, all right | 1.2 GB right, and 52 MB gave `EIO` |
 | Every machine | 3.1 GB, all right | 1.4 GB right, and 45 MB gave `EIO` |
+| At `da4f8289` and 16+4+8, with more syncs: all servers, and 12 s later every machine | 6.2 GB, all right | 278 MB right, and 38 MB gave `EIO` |
 
 No byte was wrong. The lost bytes show that writes really were buffered.
 
