@@ -249,9 +249,11 @@ impl Client {
     /// A create of a file that exists can wait for a dead writer's lease. Its measure would then wait again, until that writer's
     /// claims have been found silent for long enough. A measure during the first wait lets the two overlap.
     async fn measure_when_overdue(&self, inode: &Inode) -> Infallible {
-        sleep(CREATE_OVERDUE).await;
-        if let Err(error) = Box::pin(self.measure(inode)).await {
-            tracing::debug!(%error, "an overdue create could not measure its file early");
+        if matches!(inode.body, Body::File(Contents { takes_claims: true, .. })) {
+            sleep(CREATE_OVERDUE).await;
+            if let Err(error) = Box::pin(self.measure(inode)).await {
+                tracing::debug!(%error, "an overdue create could not measure its file early");
+            }
         }
         pending().await
     }
